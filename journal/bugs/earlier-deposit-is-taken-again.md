@@ -12,4 +12,4 @@
 
 **Cost.** One more read for each.
 
-**Test.** The end of "a deposit on the page counts once, also for the employer's next key" holds that look-up. No test makes the deposit with 0.2.0.
+**Test.** `a_deposit_that_the_first_employer_made…` in `firms/former_keys.rs`, and the end of "a deposit on the page counts once, also for the employer's next key".

@@ -10,4 +10,4 @@
 
 **Fix.** The derived key comes first.
 
-**Test.** None in `make test`.
+**Test.** `e2e/clerks/wallets.rs`.

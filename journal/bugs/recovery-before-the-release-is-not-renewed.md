@@ -12,4 +12,4 @@
 
 **Cost.** Until then a former key reads on, as in 0.2.0.
 
-**Test.** None of its own, since the tests have no network that stays on the old code.
+**Test.** `the_first_note_after_the_release…` in `firms/former_keys.rs`.

@@ -8,6 +8,8 @@
 
 **Cause.** `officers` did not declare the new reader.
 
-**Fix.** It does, if the new signer runs it. Otherwise, and on the page, that waits for its first pay, withdrawal or release.
+**Fix.** It does, and the page does as soon as it opens the books with a reader that holds tokens. Only a reader can declare itself, so no signer may hand the tokens to another's. Leaving them with the old reader meanwhile would leave them to a removed signer.
 
-**Test.** `e2e/clerks/lost_signers.rs`.
+**Cost.** The page may ask for that reader's gas when it opens.
+
+**Test.** `e2e/clerks/lost_signers.rs`, `firms/former_keys.rs` and `apps/web/test/multisig.test.ts`.

@@ -10,4 +10,4 @@
 
 **Fix.** It declares any reader that has not done so, also one that was named under 0.2.0.
 
-**Test.** None in `make test`. Three drafts of a browser test never passed, two of them because their firm had no token.
+**Test.** "a worker's reader of 0.2.0 is declared at its next visit…" in `apps/web/test/multisig.test.ts`.

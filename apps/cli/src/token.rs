@@ -112,6 +112,9 @@ pub struct AtToken {
     /// A contract wallet that your key signs for
     #[arg(long, value_name = "ADDRESS")]
     wallet: Option<Address>,
+    /// Use the one key that the pages of 0.2.0 derived for all wallets that your key signs for
+    #[arg(long, requires = "wallet")]
+    shared_key: bool,
     /// The address that was hired, if you have recovered it and work at that firm yourself
     #[arg(long, value_name = "ADDRESS")]
     hired_as: Option<Address>,
@@ -198,10 +201,21 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::Create { asset, party, .. } => return output.result(&create(asset, &party, output).await?),
         Command::Balance(at) => {
             let Holder { token, owner, worker, host, .. } = at.open().await?;
-            if owner.address() != host.reader()
-                && token.has_credited(host.reader()).await.map_err(of_token)?
+            let [_, earlier] = host.readers();
+            if owner.address() == earlier {
+                output.warn("0.2.0 derived this key for all wallets that you sign for, so it may hold another's tokens");
+            } else if token.has_credited(earlier).await.map_err(of_token)? {
+                output.warn("this leaves out what your wallets got under 0.2.0. Give --wallet and --shared-key for that");
+            }
+            if at.wallet.is_none()
+                && let Some((firm, _)) = at.firm(host.clone()).await?
+                && let officers = firm.summary().await?.officers
+                && host.reader_for(officers.employer) == officers.reader
             {
-                output.warn("this leaves out any tokens of a contract wallet that you sign for. Give --wallet for those");
+                output.warn(format!(
+                    "this leaves out the tokens of the wallet that you sign for. Give --wallet {}",
+                    officers.employer
+                ));
             }
             let held = async || token.balance(&owner).await.map_err(of_token);
             let (balance, uncollected) = match &worker {

@@ -93,6 +93,10 @@ pub enum Error {
     #[error("that is the address that you use now. Name one with another key")]
     OwnSpare,
     #[error(
+        "the wallet's tokens would go to {0}, which is another signer's reader. That signer must make this change"
+    )]
+    OtherSignersReader(Address),
+    #[error(
         "this key is not the one that was hired, so say whether its tokens go to the recovery address too"
     )]
     UndeclaredKey,

@@ -9,6 +9,11 @@ use crate::{Error, Firm, Host, abi::token::confidentialBalanceOfCall};
 const CREDITS_PER_HANDOVER: usize = 12;
 
 impl<H: Host> Firm<H> {
+    /// Whether `key` has a balance or a credit at `token`. Either may be zero.
+    pub async fn holds(&self, token: Address, key: Address) -> Result<bool, Error> {
+        Ok(!self.handover_rounds(token, key).await?.is_empty())
+    }
+
     /// The `end` of each call of `Token.handOver` that it takes. The oldest go first, since a stranger can only add to the end.
     pub(crate) async fn handover_rounds(&self, token: Address, former: Address) -> Result<Vec<U256>, Error> {
         let balance = self.view_at(token, &[confidentialBalanceOfCall { account: former }]).await?[0];

@@ -62,6 +62,22 @@ pub trait Host: Clone {
         topics: Vec<Option<B256>>,
     ) -> Result<Vec<TxLog>, HostError>;
 
+    /// The network's first block, and its newest final one. Only a host that recovers workers needs this and the next.
+    async fn final_blocks(&self) -> Result<(u64, u64), HostError> {
+        Err(HostError::Pruned)
+    }
+
+    /// As [`logs`](Self::logs) for a first and a last block and all between, in order and each with its block. A ledger
+    /// may refuse so many.
+    async fn logs_between(
+        &self,
+        _blocks: (u64, u64),
+        _address: Address,
+        _topics: Vec<Option<B256>>,
+    ) -> Result<Vec<(u64, TxLog)>, HostError> {
+        Err(HostError::Pruned)
+    }
+
     /// All logs of a final transaction.
     async fn receipt(&self, transaction: B256) -> Result<Vec<Log>, HostError>;
 

@@ -45,7 +45,7 @@ pub enum Job {
     Withdraw(Withdrawal),
     /// Has a firm that only keeps books pay in a token from now on. Its treasury starts at zero.
     AdoptToken(Backing),
-    /// Hires those who do not work here. The others must have the terms of their rows.
+    /// Hires those who do not work here. The others must have the terms of their rows, and get its name if they have none.
     Hire {
         /// The file.
         rows: Vec<Row<Newcomer>>,

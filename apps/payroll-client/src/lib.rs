@@ -47,7 +47,9 @@ pub use funds::Funds;
 pub use history::Posting;
 pub use host::{Host, HostError, Opened, Opening, Plaintext, TxLog};
 pub use job::{Job, PayPeriod, Payday, PaymentId, Withdrawal};
-pub use message::{Message, Network, reader_secret};
+pub use message::{
+    Message, Network, earlier_reader_secret, exposes_earlier_reader, has_secret, reader_secret,
+};
 pub use moving::{Intent, Move, OldBonuses, OldFirm, Predecessor, Stage, check_cutoff};
 pub use progress::Progress;
 pub use secret::Names;

@@ -1,6 +1,7 @@
 //! A worker's pay, credit and keys.
 
 mod before_move;
+mod earlier_use;
 mod keys;
 mod payslips;
 mod references;

@@ -34,6 +34,8 @@ pub(crate) enum Request {
     Cancel(ProposalFile),
     DepositReference(Cents, String),
     TakeDeposits(()),
+    /// Has the tokens that the page's reader holds for a contract wallet follow that to its next reader.
+    SecurePurse(()),
     Revoke(#[ts(as = "Hex")] Address),
     /// Does it, or gives its proposal if the firm has a second approver. With the version of the terms that its
     /// review showed, it does so only under those.
@@ -71,6 +73,7 @@ pub(crate) enum Answer {
     DepositReference(#[ts(as = "(String, Vec<Hex>)")] (String, Vec<Address>)),
     /// Whether there were any.
     TakeDeposits(bool),
+    SecurePurse(()),
     /// Whether the outsider held anything.
     Revoke(bool),
     Apply(Applied),
@@ -158,7 +161,7 @@ pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
             | Request::Finish(_)
             | Request::Release(_)
     ) {
-        employer.dedicate_purse(veilpay_payroll_client::Host::sender(&page)).await?;
+        employer.dedicate_purse(&[page.sender()]).await?;
     }
     json(match request {
         Request::Name(()) => Answer::Name(employer.name().await?),
@@ -186,6 +189,7 @@ pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
             let _ = employer.leave_proof().await;
             Answer::TakeDeposits(has_some)
         }
+        Request::SecurePurse(()) => employer.secure_purse(&[page.sender()]).await.map(Answer::SecurePurse)?,
         Request::Revoke(outsider) => Answer::Revoke(employer.revoke(outsider).await?),
         Request::Apply(order, reviewed) => {
             match employer.submit(&order.clone().job()?, None, reviewed, report).await? {

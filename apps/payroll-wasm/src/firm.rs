@@ -8,9 +8,9 @@ use serde_json::from_str;
 use ts_rs::TS;
 use veilpay_payroll_client::{
     Due, Error, Firm, Host, HostError, Message, PayPeriod, Taxes, Totals, Unpaid, abi::Contract,
-    reader_secret,
+    earlier_reader_secret, exposes_earlier_reader, has_secret, reader_secret,
 };
-use veilpay_payroll_rules::{Hex, Micros, Rate};
+use veilpay_payroll_rules::{Hex, Micros, Rate, is_contract};
 use wasm_bindgen::prelude::*;
 
 use crate::{Json, host::Page, json};
@@ -25,6 +25,8 @@ pub(crate) enum Request {
     /// What was sent to the firm, and is not in its treasury yet: a public sum, and a count of secret ones.
     Arrived(#[ts(as = "Hex")] Address),
     EmployersPurse(()),
+    /// Whether a token has anything for a key.
+    Holds(#[ts(as = "Hex")] Address, #[ts(as = "Hex")] Address),
     Unpaid(PayPeriod),
     /// The keys of the worker that an address was hired as, or has recovered, if any.
     Keys(#[ts(as = "Hex")] Address),
@@ -46,6 +48,7 @@ pub(crate) enum Answer {
     Due(Due),
     Arrived((Micros, usize)),
     EmployersPurse(#[ts(as = "Hex")] Address),
+    Holds(bool),
     Unpaid(Unpaid),
     Keys(Option<Keys>),
     Mistyped(#[ts(as = "Option<Hex>")] Option<Address>),
@@ -143,6 +146,7 @@ pub async fn as_anyone(page: Page, firm: String, request: String) -> Json {
         Request::Due(()) => Answer::Due(firm.due().await?),
         Request::Arrived(token) => Answer::Arrived(firm.credits_of(token, firm.address()).await?),
         Request::EmployersPurse(()) => Answer::EmployersPurse(firm.employers_purse().await?),
+        Request::Holds(token, key) => Answer::Holds(firm.holds(token, key).await?),
         Request::Unpaid(period) => Answer::Unpaid(firm.staff_without(&period).await?),
         Request::Keys(address) => match firm.account_of(address).await {
             Err(Error::NotAWorker(_)) => Answer::Keys(None),
@@ -194,9 +198,14 @@ pub(crate) fn given(address: Address) -> Option<Address> {
     (!address.is_zero()).then_some(address)
 }
 
-/// Has the page's sender sign in, and gives the secret key of its reader.
+/// Has the page's sender sign in, and gives the secret keys of its reader and of that of 0.2.0, whether that
+/// is exposed, and whether the signature has a secret.
 #[wasm_bindgen]
 pub async fn sign_in(page: Page) -> Json {
     let signature: Bytes = page.sign(page.sender(), &Message::sign_in(&page.network())).await?;
-    json(reader_secret(&signature))
+    let is_exposed = exposes_earlier_reader(&signature);
+    // A wallet has no code before its first transaction.
+    let is_wallet = is_exposed || is_contract(&page.codes(&[page.sender()]).await?[0]);
+    let present = reader_secret(&signature, is_wallet.then(|| page.sender()));
+    json((present, earlier_reader_secret(&signature), is_exposed, has_secret(&signature)))
 }

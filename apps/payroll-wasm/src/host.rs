@@ -123,6 +123,19 @@ impl Host for Page {
         self.later("logs", (block, address, topics)).await
     }
 
+    async fn final_blocks(&self) -> Result<(u64, u64), HostError> {
+        self.later("finalBlocks", NONE).await
+    }
+
+    async fn logs_between(
+        &self,
+        blocks: (u64, u64),
+        address: Address,
+        topics: Vec<Option<B256>>,
+    ) -> Result<Vec<(u64, TxLog)>, HostError> {
+        self.later("logsBetween", (blocks, address, topics)).await
+    }
+
     async fn receipt(&self, transaction: B256) -> Result<Vec<Log>, HostError> {
         self.later("receipt", [transaction]).await
     }

@@ -22,7 +22,8 @@ use tokio::{
 use veilpay_chain::{Rpc, RpcError, SendError, Sender, Tag, Tx, Watcher, until_found};
 use veilpay_client::{AppCode, Client, Error as ClientError, carry_inputs};
 use veilpay_payroll_client::{
-    Employer, Founding, Host, HostError, Message, Network, Opened, Opening, Plaintext, TxLog, reader_secret,
+    Employer, Founding, Host, HostError, Message, Network, Opened, Opening, Plaintext, TxLog,
+    earlier_reader_secret, reader_secret,
 };
 use veilpay_payroll_rules::is_contract;
 use veilpay_protocol::{Handle, Identity, Input, code_name};
@@ -70,7 +71,8 @@ pub struct Native(Arc<Shared>);
 struct Shared {
     client: Client,
     keys: Keys,
-    reader: Arc<Identity>,
+    /// The present one, and that of 0.2.0. They differ only for a contract wallet.
+    readers: [Arc<Identity>; 2],
     timeout: Duration,
     /// Only whoever sends transactions has to follow the ledger's blocks.
     sender: OnceCell<Sender>,
@@ -101,6 +103,14 @@ struct Receipt {
 }
 
 #[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Dated {
+    block_number: U64,
+    #[serde(flatten)]
+    log: TxLog,
+}
+
+#[derive(Deserialize)]
 struct PendingBlock {
     timestamp: U64,
 }
@@ -108,15 +118,12 @@ struct PendingBlock {
 impl Native {
     /// `timeout` is for each decryption, and each wait for a transaction.
     pub fn new(client: Client, keys: Keys, timeout: Duration) -> Self {
-        let signature = keys.own.sign(Message::sign_in(&network_of(client.network())).digest);
-        let reader = Identity::from_secret(&reader_secret(signature.0.as_slice()).0)
-            .map(Arc::new)
-            .expect("nearly every hash is a key");
+        let readers = readers_of(&client, &keys.own, keys.wallet);
         let (pool, sender) = (Semaphore::new(TRANSACTIONS_IN_POOL), OnceCell::new());
         Self(Arc::new(Shared {
             client,
             keys,
-            reader,
+            readers,
             timeout,
             sender,
             relayer: OnceLock::new(),
@@ -139,12 +146,23 @@ impl Native {
 
     /// The key that reads for this actor's firms. The pages derive the same one.
     pub fn reader(&self) -> Address {
-        self.0.reader.address()
+        self.readers()[0]
     }
 
-    /// It also holds the tokens of a contract wallet that it reads for.
-    pub fn reader_key(&self) -> Arc<Identity> {
-        self.0.reader.clone()
+    /// That key, and the one that 0.2.0 derived for this signer and all its wallets, which a firm may still name.
+    pub fn readers(&self) -> [Address; 2] {
+        self.0.readers.each_ref().map(|it| it.address())
+    }
+
+    /// The key that would read for another `wallet` that this one signs for.
+    pub fn reader_for(&self, wallet: Address) -> Address {
+        readers_of(self.client(), &self.0.keys.own, Some(wallet))[0].address()
+    }
+
+    /// Its own key, or one of its [`readers`](Self::readers).
+    pub fn key_of(&self, address: Address) -> Result<&Arc<Identity>, Error> {
+        let mut keys = [&self.0.keys.own].into_iter().chain(&self.0.readers);
+        keys.find(|key| key.address() == address).ok_or(Error::NoKey(address))
     }
 
     /// From now on it reads one final block, and nothing of that twice, until it has itself changed something
@@ -334,13 +352,6 @@ impl Native {
             }
         }
     }
-
-    fn key_of(&self, address: Address) -> Result<&Identity, Error> {
-        [&*self.0.keys.own, &self.0.reader]
-            .into_iter()
-            .find(|key| key.address() == address)
-            .ok_or(Error::NoKey(address))
-    }
 }
 
 impl Host for Native {
@@ -439,6 +450,23 @@ impl Host for Native {
         self.patiently(read).await.map_err(of_history)
     }
 
+    async fn final_blocks(&self) -> Result<(u64, u64), HostError> {
+        let last = self.patiently(|| self.client().rpc().header(Tag::Finalized)).await.map_err(failure)?;
+        Ok((self.client().network().deployed_at, last.number))
+    }
+
+    async fn logs_between(
+        &self,
+        (first, last): (u64, u64),
+        address: Address,
+        topics: Vec<Option<B256>>,
+    ) -> Result<Vec<(u64, TxLog)>, HostError> {
+        let filter = json!([{ "fromBlock": U64::from(first), "toBlock": U64::from(last), "address": address, "topics": topics }]);
+        let logs: Vec<Dated> =
+            self.client().rpc().request("eth_getLogs", filter).await.map_err(of_history)?;
+        Ok(logs.into_iter().map(|it| (it.block_number.to(), it.log)).collect())
+    }
+
     async fn receipt(&self, transaction: B256) -> Result<Vec<Log>, HostError> {
         let read = || self.client().rpc().request("eth_getTransactionReceipt", json!([transaction]));
         self.patiently(|| until_found(read)).await.map(|Receipt { logs }| logs).map_err(of_history)
@@ -498,6 +526,13 @@ impl Host for Native {
         let mut attested = request.await.map_err(failure)?;
         Ok((attested.decrypted.values[0].value, attested.signatures.remove(0)))
     }
+}
+
+fn readers_of(client: &Client, signer: &Identity, wallet: Option<Address>) -> [Arc<Identity>; 2] {
+    let signature = signer.sign(Message::sign_in(&network_of(client.network())).digest).0;
+    let wallet = wallet.filter(|it| *it != signer.address());
+    [reader_secret(signature.as_slice(), wallet), earlier_reader_secret(signature.as_slice())]
+        .map(|it| Identity::from_secret(&it.0).map(Arc::new).expect("nearly every hash is a key"))
 }
 
 fn call_to(to: Address, data: Bytes) -> Tx {

@@ -12,7 +12,7 @@ use veilpay_protocol::{Contracts, Handle, Identity, code_name};
 
 use crate::Error;
 use crate::abi::TestDollar::balanceOfCall;
-use crate::abi::Token::{UnfitAsset, assetCall};
+use crate::abi::Token::{UnfitAsset, assetCall, dedicatedToCall};
 
 /// Its name in `Releases`.
 const NAME: &str = "token";
@@ -116,6 +116,12 @@ impl Token {
     pub async fn has_credited(&self, account: Address) -> Result<bool, Error> {
         let held = self.holdings(account, Tag::Finalized).await?;
         Ok(held.available.is_some() || held.deposited != 0 || !held.credits.is_empty())
+    }
+
+    /// Whether `key` has told a firm that it holds tokens for anybody but `party`.
+    pub async fn is_held_for_others(&self, key: Address, party: Address) -> Result<bool, Error> {
+        let said = self.read_if_released(&dedicatedToCall { key }, Tag::Finalized).await?;
+        Ok(said.is_some_and(|it| !it.is_zero() && it != party))
     }
 
     /// The token grants each value by itself.

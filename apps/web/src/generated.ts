@@ -123,9 +123,9 @@ paid: Array<Hex>, };
 /**
  * Each has the name of its request.
  */
-export type EmployerAnswer = { "name": string } | { "staff": Array<StaffMember> } | { "present_staff": Array<[StaffMember, [Cents, Cents | null]]> } | { "terms": Array<[Cents, Cents | null]> } | { "debt": Micros | null } | { "treasury": Funds } | { "totals": Totals } | { "register": Array<RegisterLine> } | { "years": Array<YearLine> } | { "outsiders": Array<Hex> } | { "release": null } | { "show_withdrawal": null } | { "call_off": null } | { "cancel": null } | { "deposit_reference": [string, Array<Hex>] } | { "take_deposits": boolean } | { "revoke": boolean } | { "apply": Applied } | { "describe": Described } | { "countersign": ProposalFile } | { "finish": Applied } | { "consent": Hex };
+export type EmployerAnswer = { "name": string } | { "staff": Array<StaffMember> } | { "present_staff": Array<[StaffMember, [Cents, Cents | null]]> } | { "terms": Array<[Cents, Cents | null]> } | { "debt": Micros | null } | { "treasury": Funds } | { "totals": Totals } | { "register": Array<RegisterLine> } | { "years": Array<YearLine> } | { "outsiders": Array<Hex> } | { "release": null } | { "show_withdrawal": null } | { "call_off": null } | { "cancel": null } | { "deposit_reference": [string, Array<Hex>] } | { "take_deposits": boolean } | { "secure_purse": null } | { "revoke": boolean } | { "apply": Applied } | { "describe": Described } | { "countersign": ProposalFile } | { "finish": Applied } | { "consent": Hex };
 
-export type EmployerRequest = { "name": null } | { "staff": null } | { "present_staff": null } | { "terms": Array<Hex> } | { "debt": Hex } | { "treasury": null } | { "totals": number } | { "register": PayPeriod } | { "years": number } | { "outsiders": null } | { "release": Due } | { "show_withdrawal": null } | { "call_off": Waiting } | { "cancel": ProposalFile } | { "deposit_reference": [Cents, string] } | { "take_deposits": null } | { "revoke": Hex } | { "apply": [Order, number | null] } | { "describe": [string, Hex | null] } | { "countersign": [ProposalFile, Hex] } | { "finish": ProposalFile } | { "consent": [Hex, Hex | null, Hex] };
+export type EmployerRequest = { "name": null } | { "staff": null } | { "present_staff": null } | { "terms": Array<Hex> } | { "debt": Hex } | { "treasury": null } | { "totals": number } | { "register": PayPeriod } | { "years": number } | { "outsiders": null } | { "release": Due } | { "show_withdrawal": null } | { "call_off": Waiting } | { "cancel": ProposalFile } | { "deposit_reference": [Cents, string] } | { "take_deposits": null } | { "secure_purse": null } | { "revoke": Hex } | { "apply": [Order, number | null] } | { "describe": [string, Hex | null] } | { "countersign": [ProposalFile, Hex] } | { "finish": ProposalFile } | { "consent": [Hex, Hex | null, Hex] };
 
 /**
  * What a column may hold.
@@ -544,9 +544,9 @@ kept_by?: Hex | null, };
 /**
  * Each has the name of its request.
  */
-export type PublicAnswer = { "summary": Summary } | { "runs": Array<Run> } | { "due": Due } | { "arrived": [Micros, number] } | { "employers_purse": Hex } | { "unpaid": Unpaid } | { "keys": Keys | null } | { "mistyped": Hex | null } | { "granted": Array<[number, number]> } | { "audit": Totals } | { "taxes": Taxes };
+export type PublicAnswer = { "summary": Summary } | { "runs": Array<Run> } | { "due": Due } | { "arrived": [Micros, number] } | { "employers_purse": Hex } | { "holds": boolean } | { "unpaid": Unpaid } | { "keys": Keys | null } | { "mistyped": Hex | null } | { "granted": Array<[number, number]> } | { "audit": Totals } | { "taxes": Taxes };
 
-export type PublicRequest = { "summary": null } | { "runs": null } | { "due": null } | { "arrived": Hex } | { "employers_purse": null } | { "unpaid": PayPeriod } | { "keys": Hex } | { "mistyped": Hex } | { "granted": null } | { "audit": number } | { "taxes": [Hex, number] };
+export type PublicRequest = { "summary": null } | { "runs": null } | { "due": null } | { "arrived": Hex } | { "employers_purse": null } | { "holds": [Hex, Hex] } | { "unpaid": PayPeriod } | { "keys": Hex } | { "mistyped": Hex } | { "granted": null } | { "audit": number } | { "taxes": [Hex, number] };
 
 export type Purpose = { "hire": { takes_back: boolean, } } | { "terms": null } | { "dismiss": null } | { "pay": { period: string, off_cycle: string, } };
 

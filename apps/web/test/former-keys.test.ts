@@ -7,7 +7,7 @@ import { type Address, concat, type Hex, keccak256, slice, toHex, zeroHash } fro
 import { privateKeyToAddress } from 'viem/accounts'
 import { expect, test } from 'vitest'
 import { type Clerk, foundFirm } from './support/clerk.ts'
-import { firmAbi, giveGas, type Somebody, somebody, veilpay } from './support/office.ts'
+import { firmAbi, giveGas, type Somebody, signIn, somebody, veilpay } from './support/office.ts'
 import { openSecret, unseal, viewOf } from './support/secrets.ts'
 import { net, startForFile } from './support/stage.ts'
 
@@ -48,19 +48,7 @@ const derived = (firms: Hex, account: Address) =>
   )
 
 async function readerOf({ key }: Somebody): Promise<Somebody> {
-  const signature = await net.walletOf(key).signTypedData({
-    domain: {
-      name: 'Veilpay',
-      version: '1',
-      chainId: net.network.chainId,
-      verifyingContract: net.network.contracts.executor,
-    },
-    types: { PayrollKey: [{ name: 'purpose', type: 'string' }] },
-    primaryType: 'PayrollKey',
-    message: {
-      purpose: 'Read all figures of my firms. Sign this only on a payroll page that you trust.',
-    },
-  })
+  const signature = await net.walletOf(key).signTypedData(signIn())
   const reader = keccak256(slice(signature, 0, 64))
   return { key: reader, address: privateKeyToAddress(reader) }
 }

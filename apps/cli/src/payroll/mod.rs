@@ -74,7 +74,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
                 run_at(firm.clone(), &command, at, output).await?;
                 // Only now, so that a command which is refused has sent nothing.
                 if command.may_credit_employer() && !command.only_checks() {
-                    Employer::new(firm).dedicate_purse(at.party.host().await?.reader()).await?;
+                    Employer::new(firm).dedicate_purse(&at.party.host().await?.readers()).await?;
                 }
                 Ok(())
             };

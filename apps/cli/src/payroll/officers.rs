@@ -47,7 +47,7 @@ pub async fn set(
     }
     if !is_done().await? {
         match async {
-            Office::open(firm.clone(), at, output).await?.set_officers(next, reader, consents).await
+            Office::open(firm.clone(), at, output).await?.set_officers(host, next, reader, consents).await
         }
         .await
         {
@@ -56,7 +56,7 @@ pub async fn set(
         }
     }
     let reader = firm.summary().await?.officers.reader;
-    if host.actor() == next.employer && host.reader() != reader {
+    if host.actor() == next.employer && !host.readers().contains(&reader) {
         output.warn(format!(
             "{reader} still reads for the firm. To read with this key, give its own consent as --consent"
         ));
@@ -86,6 +86,7 @@ fn describe(OfficerArgs { employer, approver }: &OfficerArgs) -> String {
 impl Office<'_> {
     async fn set_officers(
         &self,
+        host: &Native,
         next @ &OfficerArgs { employer, approver }: &OfficerArgs,
         reader: Option<Address>,
         consents: BTreeMap<Address, Bytes>,
@@ -115,6 +116,10 @@ impl Office<'_> {
                  another. {reader} reads from now on, and any unfinished withdrawal is called off"
             ));
         }
-        self.change(&Job::Officers { employer, approver, reader, consents }, describe(next)).await
+        let job = Job::Officers { employer, approver, reader, consents };
+        if reader != now.reader && employer == now.employer {
+            self.employer.secure_purse(&host.readers()).await?;
+        }
+        self.change(&job, describe(next)).await
     }
 }

@@ -96,7 +96,35 @@ impl WorkerArgs {
         Ok(firm)
     }
 
+    /// A contract wallet has no key to read with. Its signer's own does, unless the page has named one that follows from it.
+    async fn reader(&self, worker: &Worker<Native>) -> Result<Address> {
+        let (host, record) = (self.at.party.host().await?, worker.record().await?);
+        let own = self.at.party.identity()?.address();
+        let is_derived =
+            host.actor() != own && record.owner == host.actor() && host.readers().contains(&record.reader);
+        Ok(if is_derived { record.reader } else { own })
+    }
+
+    /// For a command that only shows something, and so must not take the pay from another signer of the wallet.
+    async fn onlooker(&self, firm: &Firm<Native>, output: Output) -> Result<Worker<Native>> {
+        let worker = self.open(firm, output).await?;
+        let (record, key) = (worker.record().await?, self.reader(&worker).await?);
+        if ![key, record.owner].contains(&worker.recipient().await?) && !firm.summary().await?.token.is_zero()
+        {
+            return Err(Exit::Refused.because(format!(
+                "{} reads for this wallet, and gets its pay. `veilpay recovery use {}` names your key in its place",
+                record.reader,
+                worker.account()
+            )));
+        }
+        self.naming_reader(worker, output).await
+    }
+
     async fn worker(&self, firm: &Firm<Native>, output: Output) -> Result<Worker<Native>> {
+        self.naming_reader(self.open(firm, output).await?, output).await
+    }
+
+    async fn open(&self, firm: &Firm<Native>, output: Output) -> Result<Worker<Native>> {
         let host = self.at.party.host().await?;
         name_employer(employer_of(firm).await?, output);
         let worker = Worker::open(firm.clone(), self.hired_as.unwrap_or(host.actor())).await;
@@ -116,8 +144,11 @@ impl WorkerArgs {
                 worker.account()
             )));
         }
-        // A contract wallet has no key to read with.
-        let key = self.at.party.identity()?.address();
+        Ok(worker)
+    }
+
+    async fn naming_reader(&self, worker: Worker<Native>, output: Output) -> Result<Worker<Native>> {
+        let (record, key) = (worker.record().await?, self.reader(&worker).await?);
         if record.reader != key {
             output.progress(format!("Naming {key} as the key that reads for you, and gets what you collect"));
             worker.set_keys(key, Some(record.recovery)).await?;
@@ -158,7 +189,7 @@ async fn open_payslip(
     args @ PayslipArgs { which, year, who }: &PayslipArgs,
     output: Output,
 ) -> Result<()> {
-    let worker = who.worker(firm, output).await;
+    let worker = who.onlooker(firm, output).await;
     if let Err(Some(&Error::NotAWorker(account))) = worker.as_ref().map_err(|error| error.downcast_ref())
         && account == who.at.party.identity()?.address()
         && let Some(old) = earlier::former_employer(firm, &who.at.party, account).await?
@@ -199,9 +230,9 @@ async fn open_payslip(
     // On a busy payday the net pay is served ahead of the other amounts.
     let show_net = async {
         if !output.is_json() && !posting.is_reversal {
-            let (list, key) =
-                (posting.handles().iter().copied().map(Handle).collect(), who.at.party.identity()?);
-            let net = who.at.party.client().await?.decrypt(&key, &[Handle(posting.net())]).grants([list]);
+            let list = posting.handles().iter().copied().map(Handle).collect();
+            let key = who.at.party.host().await?.key_of(who.reader(&worker).await?)?;
+            let net = who.at.party.client().await?.decrypt(key, &[Handle(posting.net())]).grants([list]);
             if let Ok(opened) = net.await {
                 output.progress(format!("Net pay: {}", Micros(opened.values[0].value)));
             }
@@ -232,13 +263,14 @@ async fn draw(
     AdvanceArgs { amount, reference, who }: &AdvanceArgs,
     output: Output,
 ) -> Result<()> {
-    let (host, worker) = (who.at.party.host().await?, who.worker(firm, output).await?);
     let &Some(amount) = amount else {
+        let worker = who.onlooker(firm, output).await?;
         return output.result_at(
             employer_of(firm).await?,
             &Credit { drawn: None, when: None, headroom: worker.headroom().await? },
         );
     };
+    let (host, worker) = (who.at.party.host().await?, who.worker(firm, output).await?);
     output.progress(
         "The key nodes check that the amount fits, without seeing it. If you interrupt, run this again",
     );
@@ -261,7 +293,7 @@ pub async fn collect(mut who: WorkerArgs, output: Output) -> Result<()> {
     let firm = who.firm().await?.ok_or_else(needs_move)?;
     let collect = async {
         let worker = who.worker(&firm, output).await?;
-        let collected = worker.collect(who.at.party.identity()?.address()).await?;
+        let collected = worker.collect(who.reader(&worker).await?).await?;
         let token = firm.summary().await?.token;
         output.result_at(employer_of(&firm).await?, &Collected { collected, token })
     };
@@ -275,8 +307,6 @@ pub async fn recovery(mut command: RecoveryCommand, output: Output) -> Result<()
     let done = async {
         let done = match command {
             RecoveryCommand::Set { address, with_tokens, without_tokens, .. } => {
-                let holder =
-                    with_tokens.then_some(Holder::Worker).or(without_tokens.then_some(Holder::Helper));
                 let key = who.at.party.identity()?.address();
                 if without_tokens
                     && address.is_none()
@@ -291,6 +321,9 @@ pub async fn recovery(mut command: RecoveryCommand, output: Output) -> Result<()
                     )));
                 }
                 let worker = who.worker(&firm, output).await?;
+                let follower =
+                    if who.reader(&worker).await? == key { Holder::Worker } else { Holder::Wallet };
+                let holder = with_tokens.then_some(follower).or(without_tokens.then_some(Holder::Helper));
                 match worker.name_spare(address, holder).await {
                     Err(error @ veilpay_payroll_client::Error::UndeclaredKey) => {
                         return Err(Exit::BadInput.because(format!(
@@ -306,17 +339,20 @@ pub async fn recovery(mut command: RecoveryCommand, output: Output) -> Result<()
             }
             RecoveryCommand::Use { lost, keys_are_lost, .. } => {
                 let actor = who.at.party.host().await?.actor();
-                let left = Worker::open(firm.clone(), lost)
-                    .await?
-                    .recover(actor, who.at.party.identity()?.address(), keys_are_lost)
-                    .await?;
+                let worker = Worker::open(firm.clone(), lost).await?;
+                let left = worker.recover(actor, who.reader(&worker).await?, keys_are_lost).await?;
                 let mut done = format!(
                     "{actor} now acts for {lost}. Name a new recovery address, with `veilpay recovery set`."
                 );
                 for key in left {
-                    done += &format!(
-                        " {key} may still hold tokens. If nobody uses that key, run this again with --keys-are-lost."
-                    );
+                    done += &match keys_are_lost {
+                        true => format!(
+                            " Nothing was fetched from {key}: it has not agreed to that, or may have been used since it was replaced."
+                        ),
+                        false => format!(
+                            " {key} may still hold tokens. If nobody uses that key, run this again with --keys-are-lost."
+                        ),
+                    };
                 }
                 done
             }

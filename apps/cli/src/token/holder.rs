@@ -70,10 +70,20 @@ impl AtToken {
             _ => None,
         };
         // The derived key comes first, since the signer's own can be reached without a wallet.
-        let key = purse.filter(|it| *it == host.reader()).or(paid_to).or(purse).unwrap_or(host.reader());
+        let readers @ [present, earlier] = host.readers();
+        let named = purse.filter(|it| readers.contains(it)).or(paid_to).or(purse).unwrap_or(present);
+        let key = if self.shared_key { earlier } else { named };
+        if key == earlier
+            && !self.shared_key
+            && token.is_held_for_others(key, actor).await.map_err(of_token)?
+        {
+            return Err(Exit::Refused.because(format!(
+                "{key} holds tokens of another wallet of yours too, and nothing tells them apart. --shared-key uses \
+                 them all. `veilpay payroll consent` and `officers` give an employer's wallet a key of its own"
+            )));
+        }
         let worker = worker.filter(|_| paid_to == Some(key));
-        let owner = [signer.clone(), host.reader_key()].into_iter().find(|it| it.address() == key);
-        let owner = owner.ok_or_else(|| {
+        let owner = host.key_of(key).cloned().map_err(|_| {
             let step =
                 if worker.is_some() { format!("recovery use {actor}") } else { "payroll officers".into() };
             Exit::Refused.because(format!(

@@ -42,6 +42,11 @@ pub(crate) struct Keyring {
 }
 
 impl Keyring {
+    /// Whether the job writes to this worker's profile.
+    pub fn writes_to(&self, account: Address) -> bool {
+        self.text_hashes.contains_key(&account)
+    }
+
     pub fn of_worker(&self, account: Address) -> Lineage {
         let first = || Lineage::first(self.firm.present.of_worker(account, 0));
         self.workers.get(&account).map_or_else(first, |(it, _)| it.clone())
@@ -74,12 +79,25 @@ impl<H: Host> Employer<H> {
         if !job.needs_secret() {
             return Ok(Keyring::default());
         }
-        let accounts = self.addressees(job).await?;
+        // A hire writes to one of these only if it has no name.
+        let staff = match job {
+            Job::Hire { .. } => self.firm.members().await?,
+            _ => Vec::new(),
+        };
+        let staff = BTreeSet::from_iter(staff.iter().filter(|it| !it.salary.is_zero()).map(|it| it.account));
+        let accounts = self.addressees(job, &staff).await?;
         let profiles =
             self.firm.view_list(&accounts, |accounts| Contract::profilesOfCall { accounts }).await?;
+        // After theirs, so that it opens them even if all are renewed meanwhile.
         let own = self.firm.stored_profile(self.firm.address()).await?;
         let (firm, names) = secrets.iter().find_map(|&it| Lineage::open(it, &own.text)).unzip();
         let (firm, firm_name) = (firm.unwrap_or(Lineage::first(secrets[0])), names.map(|it| it.firm));
+        let has_no_name = |account, text: &[u8]| {
+            text.is_empty() || firm.open_worker(account, text).is_some_and(|(_, it)| it.worker.is_empty())
+        };
+        let (accounts, profiles): (Vec<_>, Vec<_>) = (accounts.into_iter().zip(profiles))
+            .filter(|(account, it)| !staff.contains(account) || has_no_name(*account, &it.text))
+            .unzip();
         let stored = accounts.iter().copied().zip(&profiles).chain([(self.firm.address(), &own)]);
         let text_hashes = stored.map(|(account, it)| (account, keccak256(&it.text))).collect();
         let workers = accounts.into_iter().zip(profiles);
@@ -88,13 +106,15 @@ impl<H: Host> Employer<H> {
         Ok(Keyring { workers: workers.collect(), firm, firm_name, text_hashes })
     }
 
-    /// The workers for whom a job seals a name or a note.
-    async fn addressees(&self, job: &Job) -> Result<Vec<Address>, Error> {
+    /// The workers for whom a job may seal a name or a note.
+    async fn addressees(&self, job: &Job, staff: &BTreeSet<Address>) -> Result<Vec<Address>, Error> {
         match job {
             Job::Hire { rows, .. } => {
-                let staff = self.firm.members().await?.into_iter().filter(|it| !it.salary.is_zero());
-                let staff = BTreeSet::from_iter(staff.map(|it| it.account));
-                Ok(self.accounts(rows).await?.into_iter().filter(|it| !staff.contains(it)).collect())
+                let all = self.accounts(rows).await?.into_iter().zip(rows);
+                Ok(all
+                    .filter(|(it, row)| !staff.contains(it) || !row.value.name.is_empty())
+                    .map(|it| it.0)
+                    .collect())
             }
             Job::SetTerms(rows) => {
                 let renamed = rows.iter().filter(|it| it.value.name.is_some());

@@ -7,16 +7,36 @@ use super::Employer;
 use crate::{Error, Host, Step, abi::Contract};
 
 impl<H: Host> Employer<H> {
-    /// Has all tokens of the firm's reader follow the wallet to its next one, if that is `derived`, which is nobody's own key.
-    pub async fn dedicate_purse(&self, derived: Address) -> Result<(), Error> {
-        match self.purses().await? {
-            None => return Ok(()),
-            Some(it) if !it.isDedicated && derived == self.reader().await? => {
-                self.firm.send_as(derived, Contract::dedicatePurseCall {}).await?;
-            }
-            Some(_) => {}
+    /// Has all tokens of the firm's reader follow the wallet to its next one, if that is among `derived`, which are nobody's own keys.
+    pub async fn dedicate_purse(&self, derived: &[Address]) -> Result<(), Error> {
+        let Some(purses) = self.purses().await? else { return Ok(()) };
+        let reader = self.reader().await?;
+        if !purses.isDedicated && derived.contains(&reader) {
+            self.firm.send_as(reader, Contract::dedicatePurseCall {}).await?;
         }
         self.recover_purses().await
+    }
+
+    /// The same, only if that reader holds any.
+    pub async fn secure_purse(&self, derived: &[Address]) -> Result<(), Error> {
+        let (token, reader) = (self.firm.summary().await?.token, self.reader().await?);
+        if derived.contains(&reader)
+            && self.purses().await?.is_some()
+            && self.firm.holds(token, reader).await?
+        {
+            self.dedicate_purse(derived).await?;
+        }
+        Ok(())
+    }
+
+    /// Only a reader itself can say that its tokens follow the wallet, so none go to one that is not at hand.
+    pub(super) async fn check_heir(&self, employer: Address, reader: Address) -> Result<(), Error> {
+        let (host, now) = (&self.firm.host, self.firm.summary().await?.officers);
+        let is_absent = employer == now.employer && ![now.reader, host.reader()].contains(&reader);
+        match is_absent && self.purses().await?.is_some_and(|it| it.isDedicated || !it.formers.is_empty()) {
+            true => Err(Error::OtherSignersReader(reader)),
+            false => Ok(()),
+        }
     }
 
     /// A change of officers that takes the wallet's tokens along, so that a closed tab leaves none behind.

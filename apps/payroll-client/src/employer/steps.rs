@@ -70,14 +70,25 @@ impl<H: Host> Employer<H> {
             Job::Withdraw(withdrawal) => self.withdrawal_steps(withdrawal, on).await,
             Job::Hire { rows, .. } => {
                 let accounts = self.accounts(rows).await?;
-                let new = rows.iter().zip(self.firm.workers(&accounts).await?).zip(accounts);
-                let new = new.filter(|((_, it), _)| !it.worker.isEmployed).map(
-                    |((Row { value, .. }, _), account)| {
-                        let (salary, name) = (Some(value.terms.salary), Some(value.name.clone()));
-                        (account, NewTerms { salary, limit: value.terms.limit, name })
-                    },
-                );
-                self.staff_steps(&new.collect::<Vec<_>>(), true, on).await
+                let (mut new, mut nameless) = (Vec::new(), Vec::new());
+                for ((Row { value, .. }, it), account) in
+                    rows.iter().zip(self.firm.workers(&accounts).await?).zip(accounts)
+                {
+                    let named = NewTerms { name: Some(value.name.clone()), ..NewTerms::default() };
+                    if !it.worker.isEmployed {
+                        new.push((
+                            account,
+                            NewTerms { salary: Some(value.terms.salary), limit: value.terms.limit, ..named },
+                        ));
+                    } else if on.keyring.writes_to(account) && !value.name.is_empty() {
+                        nameless.push((account, named));
+                    }
+                }
+                let mut steps = self.staff_steps(&new, true, on).await?;
+                if !nameless.is_empty() {
+                    steps.extend(self.staff_steps(&nameless, false, on).await?);
+                }
+                Ok(steps)
             }
             Job::SetTerms(rows) => {
                 let changes =

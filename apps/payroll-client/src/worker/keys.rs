@@ -100,7 +100,8 @@ impl<H: Host> Worker<H> {
     /// contract wallet.
     ///
     /// A person's key gives up only what it holds at the takeover, since it may be in use afterwards. This gives the
-    /// former keys that hold more, unless the caller knows that they `are_lost`, and so has that fetched too.
+    /// former keys that hold more, unless the caller knows that they `are_lost`, and so has that fetched too. Then it
+    /// gives those from which that is not allowed.
     pub async fn recover(
         &self,
         spare: Address,
@@ -124,12 +125,19 @@ impl<H: Host> Worker<H> {
         let (firm, token, mut left) = (&self.firm, self.firm.summary().await?.token, Vec::new());
         for former in [account].into_iter().chain(keys.declared) {
             if !firm.view(Contract::canRecoverTokensCall { account, former }).await? {
+                if are_lost
+                    && former != keys.recipient
+                    && !token.is_zero()
+                    && firm.holds(token, former).await?
+                {
+                    left.push(former);
+                }
                 continue;
             }
             let mut rounds = firm.handover_rounds(token, former).await?;
-            let gives_all = are_lost
-                || former == replaced && now.owner != spare
-                || self.holds_only_a_wallets(token, former).await?;
+            let gives_all = former == replaced && now.owner != spare
+                || self.holds_only_a_wallets(token, former).await?
+                || are_lost && !rounds.is_empty() && !self.may_be_in_use(token, former).await?;
             if !gives_all && !std::mem::take(&mut rounds).is_empty() {
                 left.push(former);
             }
@@ -145,7 +153,7 @@ impl<H: Host> Worker<H> {
         Ok(left)
     }
 
-    /// A signer may derive one key for several wallets.
+    /// Under 0.2.0 a signer derived one key for all its wallets.
     async fn holds_only_a_wallets(&self, token: Address, key: Address) -> Result<bool, Error> {
         Ok(self.holder_of(key).await? == Some(Holder::Wallet)
             && self.firm.view_at(token, &[abi::token::dedicatedToCall { key }]).await?[0] != token)

@@ -10,9 +10,8 @@ use super::{Worker, remainder};
 use crate::{
     Error, Host, Message,
     abi::{self, Contract, Contract::ContractErrors as Refusal},
-    bindings,
+    bindings, earlier_reader_secret, exposes_earlier_reader,
     message::PayrollKey,
-    reader_secret,
     secret::Secret,
 };
 
@@ -76,7 +75,15 @@ impl<H: Host> Worker<H> {
         let purpose =
             "Recognize my advances at this firm. Sign this only on a payroll page that you trust.".into();
         let message = Message::new(&host.network(), self.firm.address(), &PayrollKey { purpose });
-        Ok(Secret::derive(reader_secret(&host.sign(worker.owner, &message).await?).as_slice()))
+        let signature = host.sign(worker.owner, &message).await?;
+        // Only a secret that is kept before the first advance may differ from that of 0.2.0.
+        let is_first = worker.drawnUnder.is_zero() && self.firm.dues().await?.is_some();
+        let seed = if is_first && exposes_earlier_reader(&signature) {
+            host.random()
+        } else {
+            earlier_reader_secret(&signature)
+        };
+        Ok(Secret::derive(seed.as_slice()))
     }
 
     /// Has the firm keep it, unless it has one already, or its code cannot yet.

@@ -74,14 +74,46 @@ export const asWorker = (session: Session, reader?: LocalAccount, hiredAs?: Addr
 export const asSigner = (session: Session, reader?: LocalAccount) =>
   askingAsOfficer(wasm.as_employer, keysOf(session, reader), session.firm)
 
-/** One signature gives the key that reads for a wallet. It is kept in memory only. */
-export const deriveReader = async (visitor: Visitor): Promise<LocalAccount> =>
-  privateKeyToAccount(await answer<Hex>(() => wasm.sign_in(hostOf(keysOf(visitor)))))
+export type Readers = {
+  present: LocalAccount
+  /** For a contract wallet, 0.2.0 derived another. */
+  earlier: LocalAccount
+  /** Less than the whole signature gives that one. */
+  isExposed: boolean
+  /** If not, anybody can derive both. */
+  hasSecret: boolean
+}
+
+/** One signature gives the keys that read for a wallet. They are kept in memory only. */
+export async function deriveReaders(visitor: Visitor): Promise<Readers> {
+  const [present, earlier, isExposed, hasSecret] = await answer<[Hex, Hex, boolean, boolean]>(() =>
+    wasm.sign_in(hostOf(keysOf(visitor))),
+  )
+  return {
+    present: privateKeyToAccount(present),
+    earlier: privateKeyToAccount(earlier),
+    isExposed,
+    hasSecret,
+  }
+}
+
+/** The one that a firm may grant something. */
+export function newReader({ present, hasSecret }: Readers): LocalAccount {
+  if (hasSecret) return present
+  throw new Error(
+    'This wallet signs on the chain, so anybody could read the figures and take its money. Nothing was sent. Have it sign off the chain, or use another wallet.',
+  )
+}
+
+/** The one to use where a firm has `named` a reader. */
+export const readerAmong = ({ present, earlier }: Readers, named: Address): LocalAccount =>
+  isAddressEqual(earlier.address, named) ? earlier : present
 
 /** Before a firm grants that key anything, since one that cannot be derived again is lost with all that it reads. */
-export async function deriveReaderTwice(visitor: Visitor): Promise<LocalAccount> {
-  const [first, second] = [await deriveReader(visitor), await deriveReader(visitor)]
-  if (isAddressEqual(first.address, second.address)) return first
+export async function deriveReaderTwice(visitor: Visitor, first?: Readers): Promise<LocalAccount> {
+  const present = newReader(first ?? (await deriveReaders(visitor)))
+  if (isAddressEqual(present.address, (await deriveReaders(visitor)).present.address))
+    return present
   throw new Error(
     'This wallet signs differently each time, so it could never open the figures again. Nothing was sent. Use another wallet.',
   )

@@ -166,6 +166,13 @@ export function hostOf(keys: Keys, watch: Watch = {}) {
       logsIn(visitor, await getNewestBlock(ledger, 'finalized'), [BigInt(block)], (at) =>
         ledger.request({ method: 'eth_getLogs', params: [{ address, topics, ...at }] }),
       ),
+    finalBlocks: async () =>
+      [network.deployedAt, (await getNewestBlock(ledger, 'finalized')).number].map(Number),
+    async logsBetween([first, last]: [number, number], address: Address, topics: (Hex | null)[]) {
+      const filter = { address, topics, fromBlock: toHex(first), toBlock: toHex(last) }
+      const logs = await ledger.request({ method: 'eth_getLogs', params: [filter] })
+      return logs.map((it) => [Number(it.blockNumber), it])
+    },
     receipt: (hash: Hash) =>
       untilFound(async () => {
         const receipt = await ledger.request({
@@ -251,7 +258,7 @@ export function hostOf(keys: Keys, watch: Watch = {}) {
       try {
         return toJson({ value: (await (later[method] as Method)(...JSON.parse(args))) ?? null })
       } catch (error) {
-        const isHistory = method === 'logs' || method === 'receipt'
+        const isHistory = ['logs', 'logsBetween', 'receipt'].includes(method)
         return toJson(isHistory && isLost(error) ? { pruned: null } : replyTo(error))
       }
     },

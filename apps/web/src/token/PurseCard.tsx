@@ -1,33 +1,52 @@
 /** The money of somebody who is not on the staff. A contract wallet's is held by the key that it derives. */
 
-import type { Address } from 'viem'
+import { useMemo } from 'preact/hooks'
+import { type Address, isAddressEqual } from 'viem'
 import { hasCode } from '../firm/accounts.ts'
-import { deriveReader } from '../firm/client.ts'
+import { asAnyone, deriveReaders, type Readers } from '../firm/client.ts'
 import { Sender } from '../firm/sender.ts'
 import { type Session, visitAs } from '../session.ts'
 import { useLoad, useTask } from '../ui/hooks.ts'
 import { Card, Failure } from '../ui/parts.tsx'
 import { TokenCard } from './TokenCard.tsx'
 
+type Keys = { sender: Sender; readers: Readers }
 type Props = {
   session: Session
   /** That key, if the page has it already. */
-  sender?: Sender
+  keys?: Keys
   address?: Address
   holdsFor?: string
 }
 
-export function PurseCard({ session, sender, ...token }: Props) {
+export function PurseCard({ session, keys, ...token }: Props) {
   const isWallet = useLoad(() => hasCode(session, session.address), [])
-  const unlocking = useTask<Sender>()
+  const unlocking = useTask<Keys>()
   if (isWallet.result === undefined) return <Failure error={isWallet.error} />
   if (!isWallet.result) return <TokenCard visitor={session} {...token} />
-  const key = sender ?? unlocking.result
-  if (key)
+  const { sender, readers } = keys ?? unlocking.result ?? {}
+  if (sender && readers)
     return (
-      <TokenCard visitor={session} holder={visitAs(session, key.account)} payer={key} {...token} />
+      <>
+        <TokenCard
+          visitor={session}
+          holder={visitAs(session, sender.account)}
+          payer={sender}
+          {...token}
+        />
+        <EarlierPurseCard
+          session={session}
+          readers={readers}
+          inUse={sender.account.address}
+          address={token.address}
+        />
+      </>
     )
-  const unlock = () => unlocking.start(async () => new Sender(session, await deriveReader(session)))
+  const unlock = () =>
+    unlocking.start(async () => {
+      const readers = await deriveReaders(session)
+      return { sender: new Sender(session, readers.present), readers }
+    })
   return (
     <Card title="Your money">
       <p>Your wallet is a contract. One signature gives this tab the key that holds its money.</p>
@@ -36,5 +55,30 @@ export function PurseCard({ session, sender, ...token }: Props) {
         Sign
       </button>
     </Card>
+  )
+}
+
+type EarlierProps = Pick<Props, 'session' | 'address'> & { readers: Readers; inUse: Address }
+
+/** What is left with the key that 0.2.0 derived, if another one is `inUse`. */
+export function EarlierPurseCard({ session, readers: { earlier }, inUse, ...given }: EarlierProps) {
+  const address = given.address ?? session.network.token
+  const sender = useMemo(() => new Sender(session, earlier), [earlier])
+  const holds = useLoad(
+    async () =>
+      address &&
+      !isAddressEqual(earlier.address, inUse) &&
+      asAnyone(session)('holds', [address, earlier.address]),
+    [inUse],
+  )
+  if (!holds.result) return <Failure error={holds.error} />
+  return (
+    <TokenCard
+      title="Earlier money of all wallets with your signer"
+      visitor={session}
+      holder={visitAs(session, earlier)}
+      payer={sender}
+      address={address}
+    />
   )
 }

@@ -16,6 +16,7 @@ import { type Movement, move, nextNumber, type Payer, plainBalance } from './mov
 import { Record } from './Record.tsx'
 
 type Props = {
+  title?: string
   visitor: Session
   /** The key that holds the money, if the visitor's wallet is a contract. */
   holder?: Visitor
@@ -56,7 +57,14 @@ function amountOf(text: string, balance: bigint): bigint {
   return isAll && balance > 0n ? balance : parseMicros(text)
 }
 
-export function TokenCard({ visitor, holder = visitor, payer, address, holdsFor }: Props) {
+export function TokenCard({
+  title = 'Your money',
+  visitor,
+  holder = visitor,
+  payer,
+  address,
+  holdsFor,
+}: Props) {
   const [typedToken, setToken] = useState(
     new URLSearchParams(location.search).get('token') ?? visitor.network.token ?? '',
   )
@@ -121,7 +129,7 @@ export function TokenCard({ visitor, holder = visitor, payer, address, holdsFor 
     looking.reset()
   }
   return (
-    <Card title="Your money">
+    <Card title={title}>
       {!address && (
         <TextField
           label="The address of a confidential token"

@@ -142,3 +142,19 @@ export async function savedBy(page: Page, work: () => Promise<unknown>) {
   const [download] = await Promise.all([page.waitForEvent('download'), work()])
   return readFileSync(await download.path(), 'utf8').replace(/^\uFEFF/, '')
 }
+
+/** The message whose signature gives a reader. */
+export const signIn = () =>
+  ({
+    domain: {
+      name: 'Veilpay',
+      version: '1',
+      chainId: net.network.chainId,
+      verifyingContract: net.network.contracts.executor,
+    },
+    types: { PayrollKey: [{ name: 'purpose', type: 'string' }] },
+    primaryType: 'PayrollKey',
+    message: {
+      purpose: 'Read all figures of my firms. Sign this only on a payroll page that you trust.',
+    },
+  }) as const

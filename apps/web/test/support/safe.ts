@@ -62,12 +62,13 @@ export async function deploySafe(owners: [Somebody, ...Somebody[]]): Promise<Add
 }
 
 /** `signers` are the two owners who are at hand. */
-export function providerOf(address: Address, signers: [Somebody, Somebody]) {
+export function providerOf(address: Address, signers: [Somebody, Somebody], isOnChain = false) {
   const [client, { chainId }] = [net.walletOf(signers[0].key), net.network]
   const inOrder = [...signers].sort((a, b) => (BigInt(a.address) < BigInt(b.address) ? -1 : 1))
   const signAll = async (hash: Hash) =>
     concat(await Promise.all(inOrder.map(({ key }) => sign({ hash, privateKey: key, to: 'hex' }))))
   const signMessage = async (message: Hash) => {
+    if (isOnChain) return { safeTxHash: message }
     const types = { SafeMessage: [{ name: 'message', type: 'bytes' }] }
     const domain = { chainId, verifyingContract: address }
     return {

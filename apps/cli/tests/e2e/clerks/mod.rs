@@ -31,6 +31,7 @@ mod side_by_side;
 mod slips;
 mod tampering;
 mod typos;
+mod wallets;
 
 use std::{fs, path::Path};
 

@@ -25,6 +25,8 @@ sol! {
     function isPublic(bytes32 handle) returns (bool);
 }
 
+const BLOCKS_PER_SEARCH: u64 = 5;
+
 /// Clones share the ledger.
 #[derive(Clone)]
 pub struct World {
@@ -58,7 +60,7 @@ impl World {
     /// The same name always has the same key.
     pub fn party(&self, name: &str) -> Party {
         let own = key(name);
-        let reader = reader_secret(own.sign(Message::sign_in(&self.network()).digest).0.as_slice());
+        let reader = reader_secret(own.sign(Message::sign_in(&self.network()).digest).0.as_slice(), None);
         let keys = Rc::new([own, Identity::from_secret(&reader.0).unwrap()]);
         Party { world: self.clone(), keys, wallet: None, fate: Rc::default() }
     }
@@ -231,6 +233,26 @@ impl Host for Party {
             log.address == address && topics.iter().enumerate().all(fits)
         });
         Ok(logs.into_iter().map(|log| TxLog { transaction_hash, log }).collect())
+    }
+
+    async fn final_blocks(&self) -> Result<(u64, u64), HostError> {
+        Ok((0, self.world.chain.borrow().logs.len() as u64 - 1))
+    }
+
+    async fn logs_between(
+        &self,
+        (first, last): (u64, u64),
+        address: Address,
+        topics: Vec<Option<B256>>,
+    ) -> Result<Vec<(u64, TxLog)>, HostError> {
+        if last - first >= BLOCKS_PER_SEARCH {
+            return Err(HostError::Other("that is too many blocks".into()));
+        }
+        let mut found = Vec::new();
+        for block in first..=last {
+            found.extend(self.logs(block, address, topics.clone()).await?.into_iter().map(|it| (block, it)));
+        }
+        Ok(found)
     }
 
     async fn receipt(&self, transaction: B256) -> Result<Vec<Log>, HostError> {

@@ -11,7 +11,7 @@ import { useTask } from '../../ui/hooks.ts'
 import { Paged } from '../../ui/Paged.tsx'
 import { Card, Failure } from '../../ui/parts.tsx'
 import { hasCode } from '../accounts.ts'
-import { asSigner, deriveReader } from '../client.ts'
+import { asSigner, deriveReaders, newReader } from '../client.ts'
 import type { Watch } from '../host.ts'
 import { finishBeforeMove } from '../predecessor.ts'
 import type { Described, Description, ProposalFile } from '../types.ts'
@@ -126,7 +126,9 @@ function Rows({ rows }: Description) {
 }
 
 async function approverOf(session: Session) {
-  const reader = (await hasCode(session, session.address)) ? await deriveReader(session) : undefined
+  const reader = (await hasCode(session, session.address))
+    ? newReader(await deriveReaders(session))
+    : undefined
   return { ask: asSigner(session, reader), key: reader?.address ?? session.address }
 }
 

@@ -9,7 +9,8 @@ import { PurseCard } from '../../token/PurseCard.tsx'
 import { useLoad, usePoll, useTask } from '../../ui/hooks.ts'
 import { Card, Failure, Notice } from '../../ui/parts.tsx'
 import { Tabs } from '../../ui/Tabs.tsx'
-import { deriveReader, type Office, officeOf } from '../client.ts'
+import { deriveReaders, type Office, officeOf, type Readers, readerAmong } from '../client.ts'
+import { EarlierReader } from '../EarlierReader.tsx'
 import { Origin } from '../Origin.tsx'
 import { useSummary } from '../useSummary.ts'
 import { AdoptCard } from './AdoptCard.tsx'
@@ -41,20 +42,39 @@ export function OfficePage({ session }: { session: Session }) {
 }
 
 function Unlocking({ session, ...firm }: Visit) {
-  const unlocking = useTask<Office>()
-  const open = () => unlocking.start(async () => officeOf(session, await deriveReader(session)))
+  const unlocking = useTask<{ office: Office; readers: Readers; isReplacing?: boolean }>()
+  const open = () =>
+    unlocking.start(async () => {
+      const readers = await deriveReaders(session)
+      return { office: officeOf(session, readerAmong(readers, firm.summary.reader)), readers }
+    })
   useEffect(open, [session])
-  const office = unlocking.result
-  if (office && isAddressEqual(office.sender.account.address, firm.summary.reader))
-    return <OpenBooks {...firm} office={office} />
-  if (office) {
+  if (unlocking.result) {
+    const { office, readers, isReplacing } = unlocking.result
+    const reader = office.sender.account
+    const replace = () =>
+      unlocking.start(async (_, signal) => {
+        await office.ask('secure_purse', null, { signal })
+        return { office: officeOf(session, readers.present), readers, isReplacing: true }
+      })
+    if (isAddressEqual(reader.address, firm.summary.reader))
+      return (
+        <>
+          <EarlierReader readers={readers} reader={reader} onReplace={replace} />
+          <OpenBooks {...firm} office={office} readers={readers} />
+        </>
+      )
     return (
       <div class="stack narrow">
-        <Notice tone="bad">
-          This wallet's signature does not give the key that reads for this firm. Use the wallet
-          that it was set up with. If the wallet has a new signer, make a code as the employer's new
-          key, and paste it below.
-        </Notice>
+        {isReplacing ? (
+          <Notice tone="info">Make a code as the employer's new key, and paste it below.</Notice>
+        ) : (
+          <Notice tone="bad">
+            This wallet's signature does not give the key that reads for this firm. Use the wallet
+            that it was set up with. If the wallet has a new signer, make a code as the employer's
+            new key, and paste it below.
+          </Notice>
+        )}
         <ConsentCard session={session} {...firm} />
         <OfficersCard office={office} summary={firm.summary} />
         {firm.summary.approver && (
@@ -76,8 +96,13 @@ function Unlocking({ session, ...firm }: Visit) {
   )
 }
 
-function OpenBooks({ office, ask, summary }: Pick<Books, 'office' | 'ask' | 'summary'>) {
+type OpenProps = Pick<Books, 'office' | 'ask' | 'summary'> & { readers: Readers }
+
+function OpenBooks({ office, ask, summary, readers }: OpenProps) {
   const { session } = office
+  // Once only, or a wallet that declines would be asked for gas again and again.
+  const securing = useTask<null>()
+  useEffect(() => securing.start((_, signal) => office.ask('secure_purse', null, { signal })), [])
   const readQuota = () => session.wallet.getQuota({ address: session.firm })
   const quota = usePoll(readQuota, POLL_MS, [session]).data
   const [reloads, setReloads] = useState(0)
@@ -99,7 +124,7 @@ function OpenBooks({ office, ask, summary }: Pick<Books, 'office' | 'ask' | 'sum
   return (
     <>
       {name && <h2>{name}</h2>}
-      <Failure error={people.error ?? runs.error} />
+      <Failure error={people.error ?? runs.error ?? securing.error} />
       <Tabs
         tabs={{
           Pay: columns(
@@ -123,7 +148,7 @@ function OpenBooks({ office, ask, summary }: Pick<Books, 'office' | 'ask' | 'sum
               {summary.token && (
                 <PurseCard
                   session={session}
-                  sender={office.sender}
+                  keys={{ sender: office.sender, readers }}
                   address={summary.token}
                   holdsFor={`${summary.treasury} ${summary.funded_runs} ${summary.awaits_funding}`}
                 />

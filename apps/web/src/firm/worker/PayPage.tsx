@@ -4,13 +4,21 @@ import { useMemo, useState } from 'preact/hooks'
 import { type Address, getAddress, isAddressEqual, type LocalAccount } from 'viem'
 import type { Session } from '../../session.ts'
 import { POLL_MS } from '../../site.ts'
-import { PurseCard } from '../../token/PurseCard.tsx'
+import { EarlierPurseCard, PurseCard } from '../../token/PurseCard.tsx'
 import { TokenCard } from '../../token/TokenCard.tsx'
 import { useLoad, usePoll, useTask } from '../../ui/hooks.ts'
 import { Card, Failure, Notice } from '../../ui/parts.tsx'
 import { ReadersCard } from '../../ui/ReadersCard.tsx'
 import { hasCode } from '../accounts.ts'
-import { asAnyone, asWorker, deriveReader, deriveReaderTwice } from '../client.ts'
+import {
+  asAnyone,
+  asWorker,
+  deriveReaders,
+  deriveReaderTwice,
+  type Readers,
+  readerAmong,
+} from '../client.ts'
+import { EarlierReader } from '../EarlierReader.tsx'
 import { Origin } from '../Origin.tsx'
 import { readPayees } from '../payees.ts'
 import { useSummary } from '../useSummary.ts'
@@ -115,28 +123,43 @@ function Reading(account: Account) {
   const { session, record } = account
   const isOwnKey = isAddressEqual(record.reader, session.address)
   const isWallet = useLoad(() => hasCode(session, session.address), [])
-  const unlocking = useTask<LocalAccount>()
-  const reader = unlocking.result
+  const unlocking = useTask<{ reader: LocalAccount; readers: Readers }>()
+  const { reader, readers } = unlocking.result ?? {}
   const askWithReader = useMemo(() => reader && asWorker(session, reader, record.account), [reader])
   if (isOwnKey && !isWallet.result) return <Cards {...account} />
-  if (askWithReader && reader && isAddressEqual(reader.address, record.reader))
-    return <Cards {...account} ask={askWithReader} reader={reader} />
+
+  async function settleOn(reader: LocalAccount, readers: Readers, signal: AbortSignal) {
+    const ask = asWorker(session, reader, record.account)
+    // For its present owner, that names the reader, and fetches the tokens of the former ones.
+    const naming = { lost: record.account, reader: reader.address, are_lost: false }
+    if (!isAddressEqual(reader.address, record.reader)) await ask('recover', naming, { signal })
+    // Or its tokens would be out of reach once the wallet has another signer.
+    if (account.summary.token && isAddressEqual(record.account, session.address))
+      await ask('declare_reader', null, { signal })
+    return { reader, readers }
+  }
+  if (askWithReader && reader && readers && isAddressEqual(reader.address, record.reader)) {
+    const replace = () =>
+      unlocking.start(async (_, signal) =>
+        settleOn(await deriveReaderTwice(session, readers), readers, signal),
+      )
+    return (
+      <>
+        <EarlierReader readers={readers} reader={reader} onReplace={replace} />
+        <Cards {...account} ask={askWithReader} reader={reader} readers={readers} />
+      </>
+    )
+  }
 
   const unlock = () =>
     unlocking.start(async (_, signal) => {
-      const reader = await (isOwnKey ? deriveReaderTwice : deriveReader)(session)
-      const isNamed = isAddressEqual(reader.address, record.reader)
+      const readers = await deriveReaders(session)
+      const reader = readerAmong(readers, record.reader)
+      if (isAddressEqual(reader.address, record.reader)) return settleOn(reader, readers, signal)
       const question = `Another key reads your pay now. Have this one read it instead, and hold your money? What was collected on the command line stays with ${getAddress(record.reader)}.`
-      if (!isNamed && !isOwnKey && !confirm(question))
+      if (!isOwnKey && !confirm(question))
         throw new Error(`Your pay is read by the key of ${getAddress(record.reader)}.`)
-      const ask = asWorker(session, reader, record.account)
-      // For its present owner, that names the reader, and fetches the tokens of the former ones.
-      const naming = { lost: record.account, reader: reader.address, are_lost: false }
-      if (!isNamed) await ask('recover', naming, { signal })
-      // Or its tokens would be out of reach once the wallet has another signer.
-      if (account.summary.token && isAddressEqual(record.account, session.address))
-        await ask('declare_reader', null, { signal })
-      return reader
+      return settleOn(await deriveReaderTwice(session, readers), readers, signal)
     })
   return (
     <div class="narrow">
@@ -160,8 +183,8 @@ function Reading(account: Account) {
   )
 }
 
-function Cards(account: Account & { reader?: LocalAccount }) {
-  const { session, summary } = account
+function Cards(account: Account & { reader?: LocalAccount; readers?: Readers }) {
+  const { session, summary, record, readers } = account
   return (
     <>
       <p class="in-print">To print a payslip, first press “Full payslip”.</p>
@@ -169,6 +192,14 @@ function Cards(account: Account & { reader?: LocalAccount }) {
         <PayslipCard {...account} />
         <div class="stack">
           {summary.token && <MoneyCards {...account} />}
+          {summary.token && readers && (
+            <EarlierPurseCard
+              session={session}
+              readers={readers}
+              inUse={record.reader}
+              address={summary.token}
+            />
+          )}
           <AdvanceCard {...account} />
           {!summary.token && <TokenCard visitor={session} />}
           <ReadersCard session={session} history={historyOf(account)} />

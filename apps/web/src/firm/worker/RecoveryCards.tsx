@@ -118,9 +118,10 @@ export function RecoverCard({ session, onRecovered }: RecoverProps) {
     const reader = (await hasCode(session, session.address))
       ? await deriveReaderTwice(session)
       : undefined
+    const fetches = areLost && lost === left?.lost
     const holding = await asWorker(session, reader)(
       'recover',
-      { lost, reader: (reader ?? session).address, are_lost: areLost && lost === left?.lost },
+      { lost, reader: (reader ?? session).address, are_lost: fetches },
       { signal },
     )
     const accountOf = async (address: Address) =>
@@ -128,9 +129,12 @@ export function RecoverCard({ session, onRecovered }: RecoverProps) {
     const [own, taken] = await Promise.all([session.address, lost].map(accountOf))
     onRecovered(taken === own ? undefined : taken)
     const keys = holding.map((it) => getAddress(it)).join(' and ')
-    setLeft(keys ? { lost, keys } : undefined)
+    setLeft(keys && !fetches ? { lost, keys } : undefined)
     setAreLost(false)
-    return `The pay of ${lost} is now yours.${keys && ` ${keys} may still hold tokens.`}`
+    const rest = fetches
+      ? ` Nothing was fetched from ${keys}, which has not agreed to that, or may have been used since it was replaced.`
+      : ` ${keys} may still hold tokens.`
+    return `The pay of ${lost} is now yours.${keys && rest}`
   }
   return (
     <AddressCard

@@ -1,0 +1,227 @@
+//! Keys that were replaced, above all under the code of 0.2.0.
+
+use alloy_primitives::{Address, B256, Bytes, U256};
+use alloy_sol_types::{SolCall, sol};
+use futures::executor::block_on;
+use veilpay_payroll_client::{
+    Backing, Employer, Error, Founding, Host, Job, Plaintext, Worker, abi::Contract,
+};
+use veilpay_payroll_rules::Micros;
+
+use crate::rig::{Code, Desk, RATES, Setup, dollars, month, payday, rows};
+
+sol! {
+    struct Proof { bytes32 balance; bytes rest; bytes[] carries; }
+    function approve(address spender, uint256 amount);
+    function collect(address account, bytes32[] sums);
+    function recover(address account, address reader);
+    function setKeys(address account, address reader, address recovery);
+    function topUp(address[] accounts, uint256 amount);
+    function unwrap(bytes32 key, address to, uint64 amount, Proof proof);
+    function wrap(bytes32 key, address to, uint64 amount);
+}
+
+const OLD: Setup = Setup {
+    code: Code::Released,
+    has_token: true,
+    has_approver: false,
+    has_wallets: false,
+    has_moved: false,
+};
+const GIFT: u64 = 7_000_000;
+
+#[derive(Clone, Copy, Debug)]
+enum Use {
+    Deposit,
+    Spend,
+    OtherJob,
+}
+
+impl Desk {
+    async fn call(&self, party: &str, to: Address, call: impl SolCall) {
+        self.party(party).send(to, call.abi_encode().into(), None).await.unwrap();
+    }
+
+    async fn lose_anns_key_under_0_2_0(&self) {
+        let [ann, helper] = ["ann", "helper"].map(|it| self.address_of(it));
+        self.call("ann", self.address, setKeysCall { account: ann, reader: ann, recovery: helper }).await;
+        self.call("helper", self.address, recoverCall { account: ann, reader: helper }).await;
+    }
+
+    async fn top_up(&self, party: &str) {
+        let call = topUpCall { accounts: vec![self.address_of(party)], amount: U256::from(1_000 * GIFT) };
+        self.call("boss", self.token.unwrap().0, call).await;
+    }
+
+    async fn give_ann(&self, giver: &str) {
+        let ((asset, token), to) = (self.token.unwrap(), self.address_of("ann"));
+        let amount = U256::from(GIFT);
+        self.top_up(giver).await;
+        self.call(giver, asset, approveCall { spender: token, amount }).await;
+        self.call(giver, token, wrapCall { key: B256::ZERO, to, amount: GIFT }).await;
+    }
+
+    async fn use_anns_key(&self, how: Use) {
+        let (ann, (_, token)) = (self.party("ann"), self.token.unwrap());
+        match how {
+            Use::Deposit => self.give_ann("ann").await,
+            Use::Spend => {
+                let zero = |limbs| Plaintext { value: 0, limbs, sender: ann.sender(), seed: ann.random() };
+                let mut inputs = ann.encrypt(token, [8, 7, 7, 7, 7].map(zero).into()).await.unwrap();
+                let proof = Proof { balance: B256::ZERO, rest: inputs.remove(0), carries: inputs };
+                let key = B256::repeat_byte(1);
+                self.call("ann", token, unwrapCall { key, to: ann.sender(), amount: 0, proof }).await;
+            }
+            Use::OtherJob => {
+                let (boss, account) = (self.party("boss"), ann.sender());
+                let founding = Founding {
+                    rates: RATES,
+                    year: 2027,
+                    reader: boss.reader(),
+                    predecessor: None,
+                    reference: "other".into(),
+                    backing: Some(Backing { token, payees: [self.address_of("payee"); 6] }),
+                };
+                let mut other = self.clone();
+                other.address = Employer::create(boss, &founding, "Other").await.unwrap().firm().address();
+                other.top_up("boss").await;
+                other.deposit(dollars(5_000), "other").await;
+                other
+                    .must(Job::Hire { rows: rows([other.newcomer("ann", 1_000, None)]), takes_back: false })
+                    .await;
+                other.must(Job::Pay(payday(month(2027, 1), &[account], false))).await;
+                let sums = self.world.view(other.address, Contract::sumsOfCall { account, year: 0 });
+                self.call("ann", other.address, collectCall { account, sums }).await;
+            }
+        }
+    }
+
+    /// With the word that Ann's key is lost. Gives the keys from which nothing was fetched.
+    async fn fetch(&self) -> Vec<Address> {
+        let helper = self.party("helper");
+        let worker = Worker::open(self.firm(&helper).await, self.address_of("ann")).await.unwrap();
+        worker.recover(helper.sender(), helper.sender(), true).await.unwrap()
+    }
+}
+
+#[test]
+fn a_key_that_was_used_after_its_takeover_under_0_2_0_keeps_its_tokens() {
+    block_on(async {
+        let start = Desk::open(OLD).await;
+        start.give_ann("bob").await;
+        for how in [Use::Deposit, Use::Spend, Use::OtherJob] {
+            for is_after in [false, true] {
+                let desk = start.fork();
+                if !is_after {
+                    desk.use_anns_key(how).await;
+                }
+                desk.lose_anns_key_under_0_2_0().await;
+                if is_after {
+                    desk.use_anns_key(how).await;
+                }
+                desk.give_ann("aunt").await;
+                desk.world.release(Code::Present);
+                let (held, left) = (desk.tokens_of("ann"), desk.fetch().await);
+                let wanted =
+                    if is_after { (vec![desk.address_of("ann")], Micros(0)) } else { (Vec::new(), held) };
+                assert_eq!((left, desk.tokens_of("helper")), wanted, "{how:?}, {is_after}");
+            }
+        }
+    })
+}
+
+#[test]
+fn a_ledger_that_has_lost_its_logs_lets_a_spare_fetch_only_after_a_later_takeover() {
+    block_on(async {
+        for is_old in [true, false] {
+            let desk = Desk::open(OLD).await;
+            let helper = desk.address_of("helper");
+            if is_old {
+                desk.lose_anns_key_under_0_2_0().await;
+            }
+            desk.world.release(Code::Present);
+            if !is_old {
+                desk.worker(&desk.party("ann")).await.unwrap().name_spare(Some(helper), None).await.unwrap();
+                desk.fetch().await;
+            }
+            desk.give_ann("bob").await;
+            desk.world.prune();
+            assert_eq!(desk.fetch().await.is_empty(), !is_old);
+            assert_eq!(desk.tokens_of("helper"), Micros(if is_old { 0 } else { GIFT.into() }));
+        }
+    })
+}
+
+#[test]
+fn a_spare_is_told_of_a_key_that_it_may_fetch_nothing_from() {
+    block_on(async {
+        let desk = Desk::open(Setup { code: Code::Present, ..OLD }).await;
+        let ann = desk.worker(&desk.party("ann")).await.unwrap();
+        ann.name_spare(Some(desk.address_of("helper")), None).await.unwrap();
+        assert_eq!(desk.fetch().await, [Address::ZERO; 0]);
+        desk.use_anns_key(Use::Deposit).await;
+        assert_eq!((desk.fetch().await, desk.tokens_of("helper")), (vec![ann.account()], Micros(0)));
+    })
+}
+
+#[test]
+fn the_first_note_after_the_release_has_a_secret_that_a_key_lost_before_it_never_had() {
+    block_on(async {
+        let desk = Desk::open(OLD).await;
+        let secrets = || {
+            let profiles =
+                desk.world.view(desk.address, Contract::profilesOfCall { accounts: desk.staff().into() });
+            Vec::from_iter(profiles.iter().map(|it| it.secret.map(|half| desk.world.value(half))))
+        };
+        desk.lose_anns_key_under_0_2_0().await;
+        let known = secrets();
+        desk.must(Job::Pay(payday(month(2027, 1), &desk.staff(), false))).await;
+        assert_eq!(secrets(), known);
+        desk.world.release(Code::Present);
+        desk.must(Job::Pay(payday(month(2027, 2), &desk.staff(), false))).await;
+        assert!(secrets()[0] != known[0] && secrets()[1] == known[1]);
+    })
+}
+
+#[test]
+fn a_deposit_that_the_first_employer_made_under_0_2_0_is_found_by_its_heir() {
+    block_on(async {
+        let desk = Desk::open(OLD).await;
+        let text = format!("deposit at {}: wire-1", desk.address);
+        desk.top_up("boss").await;
+        desk.deposit(dollars(50), &text).await;
+        desk.must(desk.handover("heir", None).await).await;
+        desk.world.release(Code::Present);
+        let heir = desk.officer("heir").await;
+        let (reference, others) = heir.deposit_reference(dollars(50), "wire-1").await.unwrap();
+        assert_eq!(reference, text);
+        assert!(others.contains(&desk.address_of("boss")));
+    })
+}
+
+#[test]
+fn a_wallets_tokens_go_to_no_reader_that_cannot_say_that_they_are_the_wallets() {
+    block_on(async {
+        let desk = Desk::open(Setup { code: Code::Present, ..OLD }).await;
+        let wallet = desk.world.wallet("boss");
+        let (mut signer, employer) = (desk.party("boss"), wallet);
+        let reader = signer.reader();
+        signer.wallet = Some(wallet);
+        let message = desk.employer().await.consent(employer, None, Some(reader)).await.unwrap();
+        let consents = [(wallet, signer.sign(wallet, &message).await.unwrap())].into();
+        desk.must(Job::Officers { employer, approver: None, reader, consents }).await;
+        let office = Employer::new(desk.firm(&signer).await);
+        office.dedicate_purse(&[reader]).await.unwrap();
+        let naming = |reader| Job::Officers {
+            employer,
+            approver: None,
+            reader,
+            consents: [(wallet, Bytes::new())].into(),
+        };
+        let absent = desk.party("next").reader();
+        assert!(
+            matches!(office.check(&naming(absent)).await, Err(Error::OtherSignersReader(it)) if it == absent)
+        );
+        office.check(&naming(signer.reader())).await.unwrap();
+    })
+}
