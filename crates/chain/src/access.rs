@@ -33,11 +33,34 @@ pub enum AskedAt<'a> {
     Block(&'a Header),
     /// That of the answering backend's own finalized block, which must be no older than this one. It is on no fork.
     FinalSince(&'a Header),
+    /// That of this final block, or as [`Self::FinalSince`] if the backend no longer keeps it.
+    BlockOrFinalSince(&'a Header),
+}
+
+/// What the ledger said to each of some questions.
+#[derive(Debug)]
+pub struct Answered<T> {
+    /// The height of the newest block that answered.
+    pub block: u64,
+    /// In the order of the questions.
+    pub answers: Vec<T>,
 }
 
 impl<'a> From<&'a Header> for AskedAt<'a> {
     fn from(block: &'a Header) -> Self {
         Self::Block(block)
+    }
+}
+
+impl AskedAt<'_> {
+    fn earliest(&self) -> &Header {
+        let (Self::Block(block) | Self::FinalSince(block) | Self::BlockOrFinalSince(block)) = self;
+        block
+    }
+
+    fn join<T>(self, parts: Vec<Answered<T>>) -> Answered<T> {
+        let block = parts.iter().map(|part| part.block).fold(self.earliest().number, u64::max);
+        Answered { block, answers: parts.into_iter().flat_map(|part| part.answers).collect() }
     }
 }
 
@@ -54,14 +77,14 @@ impl Rpc {
         decryption: Address,
         reads: impl IntoIterator<Item = Read>,
         block: impl Into<AskedAt<'_>>,
-    ) -> Result<Vec<Access>, RpcError> {
-        let (calls, block) = (fitting_calls(reads), block.into());
-        let answers = try_join_all(calls.chunks(1).map(|call| self.probe(decryption, call, block))).await?;
-        let answers: Vec<_> = answers.into_iter().flatten().collect();
+    ) -> Result<Answered<Access>, RpcError> {
+        let (calls, at) = (fitting_calls(reads), block.into());
+        let Answered { block, answers } =
+            at.join(try_join_all(calls.chunks(1).map(|call| self.probe(decryption, call, at))).await?);
         if !answers.iter().map(Vec::len).eq(calls.iter().map(|call| call.reads.len())) {
             return Err(RpcError::malformed("the answers do not match the reads"));
         }
-        Ok(answers.concat())
+        Ok(Answered { block, answers: answers.concat() })
     }
 
     /// The block that took each request in, or zero.
@@ -74,7 +97,7 @@ impl Rpc {
         let block = block.into();
         let calls: Vec<_> = ids.into_iter().map(|id| requestedAtCall { id }).collect();
         let probes = calls.chunks(LOOK_UPS_PER_PROBE).map(|calls| self.probe(decryption, calls, block));
-        Ok(try_join_all(probes).await?.concat())
+        Ok(block.join(try_join_all(probes).await?).answers)
     }
 
     /// An answer from another block counts as none, and the next backend is asked.
@@ -83,29 +106,38 @@ impl Rpc {
         to: Address,
         calls: &[C],
         at: AskedAt<'_>,
-    ) -> Result<Vec<C::Return>, RpcError> {
+    ) -> Result<Answered<C::Return>, RpcError> {
         let inputs: Vec<Bytes> = calls.iter().map(|call| call.abi_encode().into()).collect();
         let data = Bytes::from([&PROBE[..], &(to, inputs).abi_encode_params()].concat());
-        let tag = if let AskedAt::Block(block) = at { block.tag() } else { Tag::Finalized };
-        let outputs = until_found(|| async {
-            let findings: Bytes = self.request("eth_call", json!([{ "data": data }, tag])).await?;
-            let (number, parent, timestamp, outputs) =
-                <(u64, B256, u64, Vec<Bytes>)>::abi_decode_params(&findings).map_err(RpcError::malformed)?;
-            let is_from_block = match at {
-                AskedAt::Block(block) => {
-                    (number, parent, timestamp) == (block.number, block.parent, block.timestamp)
+        let probed = until_found(|| async {
+            let answered = match (self.probe_once(&data, at).await, at) {
+                (Err(error), AskedAt::BlockOrFinalSince(block)) if error.may_lack_the_block() => {
+                    self.probe_once(&data, AskedAt::FinalSince(block)).await
                 }
-                AskedAt::FinalSince(block) => {
-                    number >= block.number && self.finalized_up_to(number).await? == number
-                }
+                (outcome, _) => outcome,
             };
-            if is_from_block { Ok(outputs) } else { Err(RpcError::Missing) }
+            answered?.ok_or(RpcError::Missing)
         });
-        let outputs = self.or_leave(outputs).await?;
-        if outputs.len() != calls.len() {
+        let Answered { block, answers } = self.or_leave(probed).await?;
+        if answers.len() != calls.len() {
             return Err(RpcError::malformed("the results do not match the calls"));
         }
-        outputs.iter().map(|output| C::abi_decode_returns(output).map_err(RpcError::malformed)).collect()
+        let answers = answers.iter().map(|output| C::abi_decode_returns(output).map_err(RpcError::malformed));
+        Ok(Answered { block, answers: answers.collect::<Result<_, _>>()? })
+    }
+
+    /// `None` if another block answered.
+    async fn probe_once(&self, data: &Bytes, at: AskedAt<'_>) -> Result<Option<Answered<Bytes>>, RpcError> {
+        let (block, may_be_later) = (at.earliest(), matches!(at, AskedAt::FinalSince(_)));
+        let tag = if may_be_later { Tag::Finalized } else { block.tag() };
+        let findings: Bytes = self.request("eth_call", json!([{ "data": data }, tag])).await?;
+        let (number, parent, timestamp, answers) =
+            <(u64, B256, u64, Vec<Bytes>)>::abi_decode_params(&findings).map_err(RpcError::malformed)?;
+        let is_from_block = match may_be_later {
+            true => number >= block.number && self.finalized_up_to(number).await? == number,
+            false => (number, parent, timestamp) == (block.number, block.parent, block.timestamp),
+        };
+        Ok(is_from_block.then_some(Answered { block: number, answers }))
     }
 }
 

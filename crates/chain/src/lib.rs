@@ -19,7 +19,7 @@ mod send;
 mod sitting;
 mod verify;
 
-pub use access::AskedAt;
+pub use access::{Answered, AskedAt};
 pub use finality::{Backends, FinalHashes, Link, MAX_FORK_BLOCKS};
 pub use fitness::{Unfit, check_fitness};
 pub use follow::{

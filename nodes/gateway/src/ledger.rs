@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, warn};
 use veilpay_chain::{
-    FollowError, Header, RpcError, Scope, SendError, Sender, Tag, Tx, Updates, Watcher, follow,
+    Answered, AskedAt, FollowError, RpcError, Scope, SendError, Sender, Tag, Tx, Updates, Watcher, follow,
 };
 use veilpay_protocol::abi::{Decryption, Executor};
 use veilpay_protocol::checkpoint::ProvedValue;
@@ -174,13 +174,10 @@ async fn screen(gateway: Arc<Gateway>, mut screening: Screening) {
     gateway.pool(|pool, now_ms| pool.on_screened(screening, verdicts, now_ms));
 }
 
-async fn access_at(
-    gateway: &Gateway,
-    screening: &Screening,
-    block: &Header,
-) -> Result<Vec<Verdict>, RpcError> {
+async fn access_at(gateway: &Gateway, screening: &Screening, at: AskedAt<'_>) -> Result<Verdicts, RpcError> {
     let reads: Vec<_> = screening.requests.iter().map(|(_, signed, _)| signed.to_read()).collect();
-    let answers = gateway.rpc.may_read(gateway.ctx.network.contracts.decryption, reads, block).await?;
+    let Answered { block, answers } =
+        gateway.rpc.may_read(gateway.ctx.network.contracts.decryption, reads, at).await?;
     let verdict = |access: Executor::Access| Verdict {
         is_allowed: access.isAllowed,
         is_permanent: access.isPermanent,
@@ -188,23 +185,22 @@ async fn access_at(
         grantors: access.grantors.into_iter().map(Grantor::from).collect(),
         requested_at: None,
     };
-    Ok(answers.into_iter().map(verdict).collect())
+    Ok(Verdicts { block, verdicts: answers.into_iter().map(verdict).collect() })
 }
 
 async fn verdicts(gateway: &Gateway, screening: &mut Screening) -> Result<Verdicts, RpcError> {
     let (rpc, decryption) = (&gateway.rpc, gateway.ctx.network.contracts.decryption);
     if screening.requests.iter().any(|&(.., may_go_directly)| may_go_directly)
         && let Some(finalized) = rpc.known_final_header()
-        && let Ok(verdicts) = access_at(gateway, screening, &finalized).await
+        && let Ok(earlier) = access_at(gateway, screening, AskedAt::BlockOrFinalSince(&finalized)).await
     {
-        let earlier = Verdicts { block: finalized.number, verdicts };
         gateway.pool(|pool, now_ms| pool.on_screened_earlier(screening, earlier, now_ms));
     }
     if screening.requests.is_empty() {
         return Ok(Verdicts { block: rpc.known_finalized(), verdicts: Vec::new() });
     }
     let head = rpc.header(Tag::Latest).await?;
-    let mut verdicts = access_at(gateway, screening, &head).await?;
+    let mut verdicts = access_at(gateway, screening, AskedAt::Block(&head)).await?.verdicts;
 
     // Looking a request up costs more than the access check, and the direct way has no use for it.
     let (indirect, lookups): (Vec<_>, Vec<_>) = (verdicts.iter_mut().zip(&screening.requests))

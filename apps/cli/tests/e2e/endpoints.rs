@@ -29,6 +29,7 @@ use crate::{
 };
 
 /// The endpoint answers a call at any hash from its head, as one does that has replaced the block which was named.
+/// Then each such call comes too late, when the ledger has dropped that block's state.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_key_node_takes_no_verdict_from_another_block_than_it_named() {
     let net = TestNet::start(Options::small()).await;
@@ -40,8 +41,12 @@ async fn a_key_node_takes_no_verdict_from_another_block_than_it_named() {
     let request = firm.client.decrypt(&worker, &handles);
 
     let (is_replaced, checks) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicUsize::new(0)));
-    let (replaces, counted) = (is_replaced.clone(), checks.clone());
+    let is_late = Arc::new(AtomicBool::new(false));
+    let (replaces, counted, delays) = (is_replaced.clone(), checks.clone(), is_late.clone());
     let endpoint = proxy::start(net.rpc().clone(), move |method, params| {
+        if method == "eth_call" && params[1].is_object() && delays.load(SeqCst) {
+            return Handling::ForwardAs(json!([params[0], "0x0"]));
+        }
         if method != "eth_call" || !replaces.load(SeqCst) {
             return Handling::Forward;
         }
@@ -66,6 +71,13 @@ async fn a_key_node_takes_no_verdict_from_another_block_than_it_named() {
     }
     is_replaced.store(false, SeqCst);
     settled.await.unwrap();
+
+    let worker = firm.people[1].identity.clone();
+    let payslips = Payslips::at(&firm.client, payroll, worker.clone()).await.unwrap();
+    let handles = payslips.find(None).await.unwrap().payslip.handles();
+    is_late.store(true, SeqCst);
+    let want = Want::direct(firm.client.decrypt(&worker, &handles).request().clone(), 0);
+    outcome(&key_node, Class::Covered, want).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -84,7 +96,8 @@ async fn access_checks_of_any_size_agree_with_plain_calls_and_handles_are_derive
             grants: vec![vec![B256::ZERO; 32]; lists],
         };
         let head = net.rpc().header(Tag::Latest).await.unwrap();
-        let answers = net.rpc().may_read(contracts.decryption, (0..count).map(read), &head).await.unwrap();
+        let answers =
+            net.rpc().may_read(contracts.decryption, (0..count).map(read), &head).await.unwrap().answers;
         assert!(answers.iter().map(|it| it.isAllowed).eq((0..count).map(|at| !at.is_multiple_of(3))));
     }
     let head = net.rpc().header(Tag::Latest).await.unwrap();

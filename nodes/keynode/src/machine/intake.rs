@@ -80,6 +80,16 @@ impl Requests {
     /// For each request of `check`: its handles' grantors, if permanent grants alone allow it at `check.block`, or if it is
     /// [shared](AccessCheck::shared) and the ledger took it in the block that was named. `None` if the ledger gave no answer.
     pub fn on_access(&mut self, check: &AccessCheck, verdicts: Option<Vec<Option<Vec<Grantor>>>>) {
+        self.on_access_at(check.block.number, check, verdicts);
+    }
+
+    /// The same from a final block that may be later than `check.block`. The answers wait until this node holds it final.
+    pub fn on_access_at(
+        &mut self,
+        block: u64,
+        check: &AccessCheck,
+        verdicts: Option<Vec<Option<Vec<Grantor>>>>,
+    ) {
         let budgets = self.budgets.get_mut(&check.caller).expect("a caller's budgets are kept");
         budgets[check.class].spare_checks += usize::from(check.is_spare);
         let Some(subscriber) = self.subscribers.get_mut(&check.subscriber) else { return };
@@ -95,8 +105,8 @@ impl Requests {
             let allowed =
                 grantors.filter(|grantors| grantors.len() == signed.request.handles.len()).map(|grantors| {
                     match *shared_in {
-                        Some(block) => Allowed::publicly(*id, &signed.request, grantors, block),
-                        None => Allowed::directly(*id, &signed.request, grantors, check.block.number),
+                        Some(taken_in) => Allowed::publicly(*id, &signed.request, grantors, taken_in),
+                        None => Allowed::directly(*id, &signed.request, grantors, block),
                     }
                 });
             match &allowed {

@@ -14,7 +14,7 @@ use tokio::sync::{OnceCell, watch};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 use tracing::{debug, warn};
-use veilpay_chain::{AskedAt, GasLimiter, Header, Rpc, RpcError, Scope, Tag, follow};
+use veilpay_chain::{Answered, AskedAt, GasLimiter, Header, Rpc, RpcError, Scope, Tag, follow};
 use veilpay_node::{Context, Peer, READY_FOR};
 use veilpay_protocol::abi::Executor::Access;
 use veilpay_protocol::checkpoint::InclusionProof;
@@ -38,6 +38,9 @@ const MAX_ROOTS_PER_REPLY: usize = 64;
 const LOADING_MGAS: u32 = 300;
 /// A path of 32 hashes, a digest and a batch fit in this.
 const MAX_PROOF_BYTES: usize = 1_200;
+
+/// For each request, its handles' grantors if it is allowed.
+type Verdicts = Answered<Option<Vec<Grantor>>>;
 
 pub struct Service {
     pub ctx: Context,
@@ -157,7 +160,12 @@ impl Service {
                 let asked_at = Instant::now();
                 let verdicts = or_pause(self.check_access(&check).await).await;
                 histogram!("veilpay_keynode_access_check_seconds").record(asked_at.elapsed());
-                self.machines.serving.tell("ledger", move |it, _| it.requests.on_access(&check, verdicts));
+                self.machines.serving.tell("ledger", move |it, _| match verdicts {
+                    Some(Answered { block, answers }) => {
+                        it.requests.on_access_at(block, &check, Some(answers))
+                    }
+                    None => it.requests.on_access(&check, None),
+                });
             }
             Action::AskRoots(query) => {
                 let roots =
@@ -187,32 +195,27 @@ impl Service {
         }
     }
 
-    async fn check_access(&self, check: &AccessCheck) -> Result<Vec<Option<Vec<Grantor>>>, RpcError> {
+    /// All that is checked here holds for good, so any later final block may say it. One has to, if this node is further
+    /// behind than the bundled ledger keeps state.
+    async fn check_access(&self, check: &AccessCheck) -> Result<Verdicts, RpcError> {
         counter!("veilpay_keynode_access_checks_total").increment(check.requests().count() as u64);
         let block = self.header_of(check.block).await?;
-        let verdicts = self.verdicts(check, AskedAt::Block(&block));
-        if *self
-            .tells_twins_apart
-            .get_or_init(async || self.rpc.tells_twins_apart().await.unwrap_or(false))
-            .await
-        {
-            return verdicts.await;
+        if self.tells_twins_apart().await {
+            return self.verdicts(check, AskedAt::BlockOrFinalSince(&block)).await;
         }
-        // All that is checked here holds for good, so it must hold at any later final block too.
-        let (verdicts, later) =
-            tokio::try_join!(verdicts, self.verdicts(check, AskedAt::FinalSince(&block)))?;
-        Ok(verdicts.into_iter().zip(later).map(|(verdict, later)| later.and(verdict)).collect())
+        let (Answered { block, answers }, later) = tokio::try_join!(
+            self.verdicts(check, AskedAt::Block(&block)),
+            self.verdicts(check, AskedAt::FinalSince(&block))
+        )?;
+        let answers = answers.into_iter().zip(later.answers).map(|(verdict, later)| later.and(verdict));
+        Ok(Answered { block, answers: answers.collect() })
     }
 
-    async fn verdicts(
-        &self,
-        check: &AccessCheck,
-        at: AskedAt<'_>,
-    ) -> Result<Vec<Option<Vec<Grantor>>>, RpcError> {
+    async fn verdicts(&self, check: &AccessCheck, at: AskedAt<'_>) -> Result<Verdicts, RpcError> {
         let decryption = self.ctx.network.contracts.decryption;
         let own = || self.rpc.with_own_limit();
         let rpc = self.checkers.lock().entry((check.caller, check.class)).or_insert_with(own).clone();
-        let reply = rpc.may_read(decryption, check.reads(), at).await?;
+        let Answered { block, answers: reply } = rpc.may_read(decryption, check.reads(), at).await?;
         let mut is_proven: Vec<bool> = reply.iter().map(|access| access.isPermanent).collect();
         let look_ups: Vec<_> = check.shared().map(|(_, id, _)| id).collect();
         if !look_ups.is_empty() {
@@ -225,7 +228,16 @@ impl Service {
         let verdict = |(access, is_proven): (Access, bool)| {
             (access.isAllowed && is_proven).then(|| access.grantors.into_iter().map(Grantor::from).collect())
         };
-        Ok(reply.into_iter().zip(is_proven).map(verdict).collect())
+        Ok(Answered { block, answers: reply.into_iter().zip(is_proven).map(verdict).collect() })
+    }
+
+    /// An endpoint that could not be reached is asked again next time.
+    async fn tells_twins_apart(&self) -> bool {
+        let ask = async || match self.rpc.tells_twins_apart().await {
+            Err(error) if !error.is_an_answer() => Err(error),
+            answer => Ok(answer.unwrap_or(false)),
+        };
+        self.tells_twins_apart.get_or_try_init(ask).await == Ok(&true)
     }
 
     async fn header_of(&self, block: BlockId) -> Result<Arc<Header>, RpcError> {

@@ -101,6 +101,18 @@ fn the_ledger_is_asked_once_about_an_old_grant() {
 }
 
 #[test]
+fn an_answer_names_the_later_block_that_allowed_it_and_waits_until_the_node_holds_that_final() {
+    let mut world = with_old([grant(FIRM, &[10])]);
+    (3..=4).for_each(|_| world.commit([]));
+    world.checked_at = Some(4);
+    let id = world.ask_direct(&world.direct(0, &[10], &[]));
+    world.finalize(3);
+    assert_eq!(world.outcome_within(id, 500), None);
+    world.finalize(4);
+    assert_eq!(world.outcome(id).unwrap().unwrap().block, 4);
+}
+
+#[test]
 fn every_handle_needs_a_permanent_grant_to_this_very_reader() {
     let to_another = PermanentGrant { reader: Address::ZERO, grantor: FIRM, handles: handles(&[12]) };
     for is_old in [false, true] {

@@ -49,6 +49,8 @@ pub struct World {
     pub recorded: BTreeMap<BatchId, B256>,
     /// How long the ledger takes over an access check.
     pub check_ms: u64,
+    /// The block that answers access checks, if the ledger no longer keeps the state of the one that they name.
+    pub checked_at: Option<u64>,
     checks: VecDeque<(u64, AccessCheck)>,
     jobs: PerClass<VecDeque<Job>>,
 }
@@ -149,6 +151,7 @@ impl World {
             failing_loads: 0,
             recorded: BTreeMap::new(),
             check_ms: 0,
+            checked_at: None,
             checks: VecDeque::new(),
             jobs: PerClass::default(),
             network,
@@ -214,8 +217,9 @@ impl World {
                 self.perform(action);
             }
             while let Some((_, check)) = self.checks.pop_front_if(|(due_ms, _)| *due_ms <= self.now_ms) {
-                let verdicts = check.requests().map(|it| self.access(it, check.block.number)).collect();
-                self.node.on_access(&check, Some(verdicts));
+                let block = self.checked_at.unwrap_or(check.block.number);
+                let verdicts = check.requests().map(|it| self.access(it, block)).collect();
+                self.node.on_access_at(block, &check, Some(verdicts));
             }
             self.serve_streams();
             self.work();
