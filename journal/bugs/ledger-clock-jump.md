@@ -15,6 +15,9 @@ never gets into a block, whether it is wrong from the start or for good. And eve
 A third attempt gave a lone node a second source. Its key nodes sign their time each second, and it keeps to that if a threshold of them are over a minute behind it. After a gap it waits up to 5 s for them, which such a start costs if they are down.
 They can only hold the time back, since on one machine they would leap with it. The test is `key_nodes_keep_a_clock_that_is_wrong_after_a_reboot_out_of_blocks`.
 
+A fourth attempt used the one other clock that there is at a first start. `veilpay deploy` refuses a bundled ledger whose blocks are over a minute ahead of the deployer's clock, so no network is founded on it, and its folder can simply be replaced.
+A deployer whose own clock is slow is refused too, and one on the ledger's machine sees nothing. The test is in `a_deployment_that_never_becomes_final_ends_by_its_time_out`.
+
 **Still open:** a lone node's clock that is wrong at its first start, or, while its key nodes are down or share that clock, when its machine restarts or for over an hour; and the same on two replicas at once. Reads survive (see below). But contracts see that future date, standing still, until it comes.
 
 No fix is possible there without a second source of time. All that such a node can read is the same, byte for byte, as when its clock is right and a day has really passed, or a slow clock has been corrected. So it must seal the same

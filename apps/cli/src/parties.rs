@@ -1,6 +1,11 @@
 //! Setting up a network among parties that share no secret.
 
-use std::{fmt, fs, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    fmt, fs,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use alloy_primitives::{U256, utils::parse_ether};
 use anyhow::{Context, Result, anyhow};
@@ -20,6 +25,8 @@ use crate::{
 
 /// A billion, in the token's units.
 const TEST_DOLLARS: u64 = 1_000_000_000_000_000;
+/// The ledger itself follows a step of its clock of up to this much.
+const MAX_AHEAD_S: u64 = 60;
 
 #[derive(Args)]
 pub struct KeygenArgs {
@@ -120,6 +127,7 @@ pub async fn deploy(args: DeployArgs, output: Output) -> Result<()> {
     }
     let deployer = connect(&args.ledger, deployer).await?;
     veilpay_chain::check_fitness(deployer.rpc()).await.map_err(|error| Exit::BadInput.because(error))?;
+    refuse_a_ledger_in_the_future(deployer.rpc()).await.map_err(|error| Exit::BadInput.because(error))?;
     output.progress("Deploying, and waiting for finality");
     let advice = "No network file was written. Run the same command again; this try has cost only gas";
     let deployment =
@@ -128,6 +136,20 @@ pub async fn deploy(args: DeployArgs, output: Output) -> Result<()> {
     let registrar = committee.registrar;
     network_file::create(&args.out, &committee.on(&args.ledger, deployment))?;
     output.result(&Deployed { network_file: args.out, contracts: deployment.contracts, registrar })
+}
+
+/// At its first start, the bundled ledger has no clock to go by but its own. Other chains' blocks may run ahead by design.
+async fn refuse_a_ledger_in_the_future(rpc: &Rpc) -> Result<()> {
+    let (Ok(head), Ok(true)) = tokio::join!(rpc.header(Tag::Head), rpc.tells_twins_apart()) else {
+        return Ok(());
+    };
+    let ahead_s = head.timestamp.saturating_sub(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());
+    anyhow::ensure!(
+        ahead_s <= MAX_AHEAD_S,
+        "the ledger's newest block is {ahead_s} s ahead of this machine's clock, so nothing was deployed. Put the wrong \
+         clock right. If that is the ledger's, its blocks keep their date: wait for it, or start a ledger in a new folder"
+    );
+    Ok(())
 }
 
 #[derive(Args)]

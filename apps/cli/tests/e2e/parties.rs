@@ -286,6 +286,16 @@ async fn a_deployment_that_never_becomes_final_ends_by_its_time_out() {
     ran.expect("it is stuck").failed(8, "No network file was written");
     assert!(!dir.join("new.toml").exists());
 
+    // As if the ledger's clock had been wrong at its first start.
+    let mut head: Value = net.rpc().request("eth_getBlockByNumber", json!(["latest", false])).await.unwrap();
+    head["timestamp"] = json!(format!("{:#x}", u32::MAX));
+    let ahead = proxy::start(net.rpc().clone(), move |method, _| match method {
+        "eth_getBlockByNumber" => Handling::Answer(head.clone()),
+        _ => Handling::Forward,
+    });
+    let too_soon = format!("{deploy} --key funder.key --ledger {} --timeout 2", ahead.await.url());
+    veilpay(dir, &too_soon).await.failed(3, "ahead of this machine's clock");
+
     let deploy = format!("{deploy} --ledger {}", net.rpc().url());
     veilpay(dir, "keygen poor.key").await.succeeded();
     veilpay(dir, &format!("{deploy} --key poor.key")).await.failed(4, "insufficient funds");
