@@ -5,11 +5,11 @@
 
 import { BlockNotFoundError, type Client } from 'viem'
 import { getBlock } from 'viem/actions'
-import { getNewestBlock, type NewestTag, untilFound } from './blocks.ts'
+import { getNewestBlock, untilFound } from './blocks.ts'
 import { Gateway } from './gateway/api.ts'
 import type { Network } from './network.ts'
 
-/** Nobody is asked about a final block that is younger. */
+/** For a block that is younger, the word of any one gateway is enough. */
 const SUSPECT_AGE_S = 20
 const STATUS_TIMEOUT_MS = 2000
 
@@ -19,22 +19,30 @@ class BehindError extends BlockNotFoundError {
   override message = this.shortMessage
 }
 
-async function isNew(ledger: Client, blockTag: NewestTag): Promise<boolean> {
-  const { timestamp } = await getBlock(ledger, { blockTag })
-  return Date.now() / 1000 - Number(timestamp) <= SUSPECT_AGE_S
-}
+const isNew = ({ timestamp }: { timestamp: bigint }): boolean =>
+  Date.now() / 1000 - Number(timestamp) <= SUSPECT_AGE_S
 
 /**
- * Throws if the endpoint's final block is old, and most gateways have a later one. If its head is new,
- * all that answer must have.
+ * Throws if most gateways have a later final block than the endpoint. If its head is new, all that
+ * answer must have. A caller that `polls` spares the gateways until that block is 20 s old.
  */
-export async function refuseStaleLedger(ledger: Client, { gateways }: Network): Promise<void> {
-  if (await isNew(ledger, 'finalized')) return
+export async function refuseStaleLedger(
+  ledger: Client,
+  { gateways }: Network,
+  { polls = false } = {},
+): Promise<void> {
+  const readFinal = () => getBlock(ledger, { blockTag: 'finalized' })
+  if (polls && isNew(await readFinal())) return
   const signal = AbortSignal.timeout(STATUS_TIMEOUT_MS)
-  const said = await Promise.all(
-    gateways.map(({ url }) => new Gateway(url, signal).finalized().catch(() => [])),
-  )
-  const heights = said.flat().sort((a, b) => b - a)
+  const said = gateways.map(({ url }) => new Gateway(url, signal).finalized())
+  const first = await Promise.any(said).catch(() => undefined)
+  if (first === undefined) return
+  const block = await readFinal()
+  if (isNew(block) && first <= block.number) return
+
+  const answers = await Promise.all(said.map((height) => height.catch(() => [])))
+  const heights = answers.flat().sort((a, b) => b - a)
+  if (isNew(block) && heights.some((height) => height <= block.number)) return
   const reach = (height = 0): Promise<void> =>
     untilFound(async () => {
       if ((await getNewestBlock(ledger, 'finalized')).number < height) throw new BehindError({})
@@ -42,7 +50,7 @@ export async function refuseStaleLedger(ledger: Client, { gateways }: Network): 
   try {
     await reach(heights[gateways.length >> 1])
   } catch (error) {
-    if (!(error instanceof BehindError && (await isNew(ledger, 'latest')))) throw error
+    if (!(error instanceof BehindError && isNew(await getBlock(ledger)))) throw error
     await reach(heights.at(-1))
   }
 }

@@ -1,19 +1,19 @@
 //! Telling an endpoint that has stopped from a ledger that is idle, or from a clock that is wrong.
 //!
-//! All three show an old block. Gateways follow the ledger through endpoints of their own, so they can tell. Their word
+//! All three show the same block. Gateways follow the ledger through endpoints of their own, so they can tell. Their word
 //! only ever delays a client, and counts only if most of them agree. Against an endpoint with a new head, all that answer
 //! must, since most may lie. `sdk/src/freshness.ts` does the same.
 
 use std::time::{Duration, SystemTime};
 
-use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
 use serde::Deserialize;
 use tokio::time::sleep;
 use veilpay_chain::{Header, Rpc, RpcError, Tag};
 
 use crate::gateways::Gateways;
 
-/// Nobody is asked about a final block that is younger.
+/// For a block that is younger, the word of any one gateway is enough.
 const SUSPECT_AGE_S: u64 = 20;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRIES: usize = 30;
@@ -30,11 +30,18 @@ pub(crate) async fn refuse_stale_ledger(rpc: &Rpc, gateways: &Gateways) -> Resul
         Some(known) => known,
         None => rpc.header(Tag::Finalized).await?,
     };
-    if is_new(&block) {
-        return Ok(());
-    }
     let statuses = (0..gateways.len()).map(|it| gateways.get::<Status>(it, "/v1/status", STATUS_TIMEOUT));
-    let mut heights = Vec::from_iter(join_all(statuses).await.into_iter().flatten().map(|it| it.finalized));
+    let (mut statuses, mut heights) = (FuturesUnordered::from_iter(statuses), Vec::new());
+    while let Some(status) = statuses.next().await {
+        let Ok(Status { finalized }) = status else { continue };
+        if finalized > block.number {
+            block = rpc.header(Tag::Finalized).await?;
+        }
+        if finalized <= block.number && is_new(&block) {
+            return Ok(());
+        }
+        heights.push(finalized);
+    }
     heights.sort_unstable();
     let reached = heights.iter().rev().nth(gateways.len() / 2).copied().unwrap_or(0);
     for _ in 0..RETRIES {
@@ -62,16 +69,17 @@ fn is_new(block: &Header) -> bool {
 #[cfg(test)]
 mod tests {
     use axum::{Json, Router, extract::Path, routing::get, routing::post};
+    use futures::future::join_all;
     use serde_json::{Value, json};
     use veilpay_protocol::{Address, B256, GatewayInfo};
 
     use super::*;
 
-    /// The endpoint's final block is number 100, and ten minutes old.
-    async fn is_believed(head_age_s: u64, said_final: [u64; 3]) -> bool {
+    /// The endpoint's final block is number 100.
+    async fn is_believed([final_age_s, head_age_s]: [u64; 2], said_final: [u64; 3]) -> bool {
         let ledger = async move |Json(call): Json<Value>| {
             let (number, age_s) =
-                if call["params"][0] == "finalized" { (100, 600) } else { (150, head_age_s) };
+                if call["params"][0] == "finalized" { (100, final_age_s) } else { (150, head_age_s) };
             let timestamp = format!("{:#x}", SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() - age_s);
             let block = json!({ "number": format!("{number:#x}"), "timestamp": timestamp, "hash": B256::ZERO,
                 "parentHash": B256::ZERO, "receiptsRoot": B256::ZERO, "transactions": [] });
@@ -90,7 +98,13 @@ mod tests {
     #[tokio::test]
     async fn two_of_three_gateways_outweigh_only_an_endpoint_that_has_stopped() {
         let cases = [(0, [900, 900, 100]), (500, [900, 900, 100]), (0, [900; 3])];
-        let believed = join_all(cases.map(|(head_age_s, said)| is_believed(head_age_s, said))).await;
+        let believed = join_all(cases.map(|(head_age_s, said)| is_believed([600, head_age_s], said))).await;
         assert_eq!(believed, [true, false, false]);
+    }
+
+    #[tokio::test]
+    async fn an_endpoint_that_stopped_a_moment_ago_is_refused_unless_a_gateway_is_no_further() {
+        let believed = join_all([[101; 3], [900, 900, 100]].map(|said| is_believed([6, 0], said))).await;
+        assert_eq!(believed, [false, true]);
     }
 }

@@ -8,7 +8,9 @@ import { asAnyone } from './client.ts'
 export function useSummary(session: Session, everyMs: number) {
   const ask = useMemo(() => asAnyone(session), [session])
   const read = () =>
-    refuseStaleLedger(session.ledger, session.network).then(() => ask('summary', null))
+    refuseStaleLedger(session.ledger, session.network, { polls: true }).then(() =>
+      ask('summary', null),
+    )
   const { data: summary, error } = usePoll(read, everyMs, [ask])
   return { ask, summary, error }
 }
