@@ -20,7 +20,8 @@ Two variants were worse for honest firms when everyone in `rush`, seed 43742, as
 **Parked work** now waits in lines of its own, and takes at most half of the time while other covered work waits. Before, it passed all statements if it was requested, and all newer unrequested work if it was not. A quarter was tried too, and took the slowest sum of `rush-mixed` from 34.5 to 43.7 s. With 6% that was 52.8 s, where 50 is allowed.
 
 **What is open.** A chain takes one slot. A sponsor that gains more than one core-second a second can lengthen it faster than that, and the covered checkpoint of every block that holds a link waits for it, with the payments of that block. docs/quotas.md promises at most Q seconds. With a bucket of 10 and a refill of 3, it was 72 s after 40 blocks in the engine, whose jobs ran a little past each second, and it grows for as long as the sponsor goes on. No payslip waits for it.
-No order of work can cure that, since the links are serial and a checkpoint covers its whole block. The executor would have to refuse such refills, or each sponsor would need checkpoints of its own. Neither was tried.
+No order of work can cure that, since the links are serial and a checkpoint covers its whole block. The executor would have to refuse such refills, or each sponsor would need checkpoints of its own. Neither was built: the executor cannot change, and it names the contract of checkpoints for good. A registrar could refuse such refills, but one core-second a second pays for under four payments a second, so no large firm would be covered.
+The bundled registrar grants just one by default, so it takes a quota that somebody has raised by hand.
 A payslip that needs up to 64 tasks of another sponsor's late work now takes them over at its own sponsor's pace, if that is sooner. `nor_if_that_payslip_is_asked_for_late` lost its mark. With more, it can still wait for them, while payslips alone fill the slots, and for up to 1,800 blocks. It must build on a value that the other made, or be asked for late itself and use an uncomputed constant that the other emitted first. Its own sponsor's late payslips then wait behind it. By reading, the payroll has no such value: its only constant is zero, which every firm has used since it was created.
 
 **Cost.** A marked value at the end of an honest long chain now waits for payslips. The simulated waits of `rush`, `rush-mixed`, `outage`, `overload`, `deep-chains` and `hostile-tenants` on seed 43742 are the same with and without the first fix.

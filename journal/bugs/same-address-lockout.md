@@ -25,6 +25,15 @@ At a full node, an honest call that has waited for over 10 s can now be broken o
 By calculation, with 1 GiB of room it needs some hundreds of small calls or new connections a second, or 35 MB a second of any bytes.
 It can also break off a smaller call: at once if that call's connection is the oldest, and otherwise if it fills the node anew before the answer, or if the call lasts over 5 s while none of its own connections lags.
 Two cures were dropped on paper. If a large call could take the room of one that keeps pace, an honest overload would finish nothing. If it could take only that of small connections, the attacker would use slightly larger ones.
+Three more were built, and played on the account alone against three attackers with small connections. None was kept:
+
+| Cure | Calls now and then | Keeps calls open | Reconnects | An existing test that it fails |
+|---|---|---|---|---|
+| A connection that is used again keeps its lag | Cured | Cured | Not | A connection in use is closed before an idle one |
+| A large call takes the room of small idle connections | Cured | Not | Not | A crowd that keeps pace loses nothing to its own |
+| It takes that of any small connection | Cured | Cured | Cured | The same |
+
+The only one that cures all three lets anyone's large call break off the small calls at its address, which payslips are. That is the worse bug.
 Processor time is another matter: see [same-address-flood](same-address-flood.md).
 
 **Test.** The first cases, `a_caller_is_served_while_another_at_its_address_fills_the_server` and `a_seat_can_connect_while_a_stranger_at_its_own_address_fills_the_node`, now pass. New are `…fills_the_server_with_calls_as_small_as_its_own`,
