@@ -7,6 +7,6 @@
 
 **Cause.** Nothing tied the file to a folder, a block or a place.
 
-**Fix.** The word is now a file in `--state-dir`. Its name follows from the folder's path, its last block and the machine's note, so no copy has it, and it is void once the ledger has run.
+**Fix.** The word is now a file in `--state-dir`. Its name follows from the folder's path, its last block and the restore that last ran there, so no copy has it, and it is void once the ledger has run.
 
 **Test.** `a_folder_that_last_ran_elsewhere_starts_only_on_its_operators_word_for_that_folder_and_place`.

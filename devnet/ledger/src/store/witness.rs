@@ -97,9 +97,9 @@ fn name_this_place(note: &Path, folder: &Path) -> io::Result<()> {
 }
 
 /// The file whose existence is the operator's word for this very folder, here. It lies outside the folder, so that no
-/// copy takes it along, and it is void once a block is sealed or noted.
+/// copy takes it along, and it is void once a block is sealed, or another restore has run here.
 fn word(note: &Path, noted: Option<Note>, head: B256) -> PathBuf {
-    let of = keccak256([&head[..], &noted.map(Note::encode).unwrap_or_default()].concat());
+    let of = keccak256((head, noted.is_some(), noted.map_or(0, |it| it.restore_mark)).abi_encode());
     note.with_extension(format!("newest-{}", hex::encode(&of[..4])))
 }
 
