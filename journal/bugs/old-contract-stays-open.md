@@ -19,4 +19,4 @@ At first any later payment in the new firm cleared the Check, since it had neede
 
 **The old contract itself cannot be closed.** We looked for a state from which the old contract can never pay. An unfinished run can be abandoned, the highest run number leaves the lower ones, an exhausted treasury can be restarted, and rates can be set again. So whoever has that key can always pay there, as it could in a firm that it creates anew. That contract keeps only books, and moves no money.
 
-**Test.** `earlier_pay_is_found_after_a_recovery_and_a_handover_and_is_granted_only_with_the_approver` and `no_day_is_paid_again_unasked_that_another_program_has_paid_in_the_old_firm_since_the_move` in `e2e/clerks/moved.rs`. The second failed for March before the Check was made to last. `test_onlyANewFirstDayAccountsForThePredecessorsLaterPay` holds the block.
+**Test.** `earlier_pay_is_found_after_a_recovery_and_a_handover_and_is_granted_only_with_the_approver` and `no_day_is_paid_again_unasked_that_another_program_has_paid_in_the_old_firm_since_the_move` in `e2e/clerks/moved.rs`. The second failed for March before the Check was made to last. `test_onlyANewFirstDayAccountsForThePredecessorsLaterPay` holds the block, and `test_aFirmThatEarlierCodeMovedDoubtsAllOldPayOnceItsPredecessorHires` a firm that has none.

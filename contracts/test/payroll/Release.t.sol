@@ -2,12 +2,15 @@
 pragma solidity ^0.8.28;
 
 import {eint} from "../../src/Veil.sol";
+import {Payroll} from "../../src/apps/Payroll.sol";
+import {Staff} from "../../src/apps/payroll/Staff.sol";
 import {AccessList} from "../../src/executor/AccessList.sol";
 import {Collecting} from "../../src/payroll/Collecting.sol";
 import {Firm} from "../../src/payroll/Firm.sol";
+import {Founding} from "../../src/payroll/Founding.sol";
 import {Holds} from "../../src/payroll/Holds.sol";
 import {Idempotency} from "../../src/payroll/Idempotency.sol";
-import {Worker} from "../../src/payroll/Types.sol";
+import {Rates, Worker} from "../../src/payroll/Types.sol";
 import {Staffing} from "../../src/payroll/Staffing.sol";
 import {Token} from "../../src/token/Token.sol";
 import {vm} from "../support/Test.sol";
@@ -158,6 +161,29 @@ contract FirmReleaseTest is BackedOffice {
     function pay(uint256 day) external {
         _pay(day, ANN, 0);
         if (day % 25 == 0) _fund();
+    }
+
+    function test_aFirmThatEarlierCodeMovedDoubtsAllOldPayOnceItsPredecessorHires() public {
+        bytes memory code = super._artifact("Payroll");
+        vm.prank(BOSS);
+        Payroll old =
+            Payroll(appRegistry.create(code, abi.encode(decryption, Rates(0, 0, 0, 0), 2027), 0));
+        backing = "";
+        _found(address(old));
+        _do(abi.encodeCall(Founding.finishMove, (NEW_YEAR)));
+        _releaseThisCode();
+        vm.assertEq(firm.predecessorUnaccountedFrom(), type(uint64).max);
+
+        Staff.Hire[] memory hires = new Staff.Hire[](1);
+        hires[0].worker = ANN;
+        vm.startPrank(BOSS);
+        old.hire(0, 0, hires);
+        old.dismiss(ANN);
+        vm.stopPrank();
+        vm.assertEq(firm.predecessorUnaccountedFrom(), 1);
+        vm.roll(100);
+        _do(abi.encodeCall(Founding.correctFirstDay, (NEW_YEAR)));
+        vm.assertEq(firm.predecessorUnaccountedFrom(), 100);
     }
 
     function _artifact(string memory name) internal view override returns (bytes memory) {
