@@ -542,7 +542,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`pay-batch-over-the-gas-cap`](bugs/pay-batch-over-the-gas-cap.md) | some pay runs never fitted Ethereum's cap on gas. | D11 | Fixed |
 | [`pay-exits-0-after-a-reversal`](bugs/pay-exits-0-after-a-reversal.md) | `pay` said that it had paid a reversed payment. | Y2 | Fixed |
 | [`reader-key-releases-money`](bugs/reader-key-releases-money.md) | the firm's reader could pay a held run. | Y19 | Fixed |
-| [`recovery-draws-a-reference-twice`](bugs/recovery-draws-a-reference-twice.md) | after a recovery, a repeated advance was drawn again. | Y7, C1 | Partly fixed |
+| [`recovery-draws-a-reference-twice`](bugs/recovery-draws-a-reference-twice.md) | after a recovery, a repeated advance was drawn again. | Y7, C1 | Fixed |
 | [`recovery-repeats-a-send`](bugs/recovery-repeats-a-send.md) | after a recovery, a repeated send paid again. | N36 | Fixed |
 | [`references-count-per-sender`](bugs/references-count-per-sender.md) | both officers deposited under one reference. | C1 | Fixed |
 | [`refused-advance-is-drawn`](bugs/refused-advance-is-drawn.md) | an advance that ran out of gas was called refused, and was then drawn. | C4, C5 | Fixed |
@@ -649,7 +649,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`no-record-of-sends`](bugs/no-record-of-sends.md) | after a reload, nothing said what had been sent. |  | Fixed |
 | [`note-refuses-the-newest-folder`](bugs/note-refuses-the-newest-folder.md) | an old copy's note kept the true folder from starting. |  | Fixed |
 | [`off-cycle-run-opens-the-pool`](bugs/off-cycle-run-opens-the-pool.md) | a payee could take a lone worker's share at once. | T9 | Fixed |
-| [`old-contract-stays-open`](bugs/old-contract-stays-open.md) | a moved firm's old contract still obeys its employer. |  | Partly fixed |
+| [`old-contract-stays-open`](bugs/old-contract-stays-open.md) | a moved firm's old contract still obeys its employer. |  | Fixed |
 | [`old-copy-halts-the-true-ledger`](bugs/old-copy-halts-the-true-ledger.md) | a certificate of an old copy halted the true ledger for good. |  | Fixed |
 | [`old-periods-over-the-gas-cap`](bugs/old-periods-over-the-gas-cap.md) | the register of an old period could pass a chain's cap on calls. |  | Fixed |
 | [`old-program-erases-a-renewed-firms-names`](bugs/old-program-erases-a-renewed-firms-names.md) | a program of 0.2.0 could undo a renewal. | B15, N31, N18 | Fixed |
@@ -752,7 +752,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`snapshot-restores-a-dropped-block`](bugs/snapshot-restores-a-dropped-block.md) | a restore of a node's folder called a block final that was not. |  | Partly fixed |
 | [`stale-balance-raises-the-gas-floor`](bugs/stale-balance-raises-the-gas-floor.md) | a stale endpoint raised a gateway's floor to its whole balance. |  | Fixed |
 | [`twin-withdrawal-is-refused`](bugs/twin-withdrawal-is-refused.md) | a withdrawal was refused, and paid. |  | Fixed |
-| [`upgrade-opens-a-key-in-use`](bugs/upgrade-opens-a-key-in-use.md) | a repeated recovery took what a key had saved under 0.2.0. |  | Partly fixed |
+| [`upgrade-opens-a-key-in-use`](bugs/upgrade-opens-a-key-in-use.md) | a repeated recovery took what a key had saved under 0.2.0. |  | Fixed |
 | [`wallet-approvers-dry-run-sends`](bugs/wallet-approvers-dry-run-sends.md) | a dry run sent a transaction. |  | Fixed |
 | [`withdrawal-cannot-be-stopped-before-the-release`](bugs/withdrawal-cannot-be-stopped-before-the-release.md) | two officers could not call a withdrawal off under the code of 0.2.0. |  | Fixed |
 | [`words-go-unread`](bugs/words-go-unread.md) | "Pay half only" and "Canadian Dollars" raised no question, and "Daily Grind Coffee" raised one. |  | Fixed |
@@ -766,6 +766,31 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`second-new-signer-loses-the-tokens`](bugs/second-new-signer-loses-the-tokens.md) | a wallet's tokens followed only one change of signer. |  | Fixed |
 | [`unknown-word-hides-a-title`](bugs/unknown-word-hides-a-title.md) | one unknown word silenced a title. |  | Fixed |
 | [`words-beside-the-table-go-unread`](bugs/words-beside-the-table-go-unread.md) | words beside a table raised no Check. |  | Fixed |
+| [`bare-wishes-are-only-quoted`](bugs/bare-wishes-are-only-quoted.md) | a note such as "Give to charity" raises no Check. |  | Partly fixed |
+| [`copied-network-vouches-for-itself`](bugs/copied-network-vouches-for-itself.md) | `up` started an old copy of a whole network at another path. |  | Fixed |
+| [`fetching-nothing-says-nothing`](bugs/fetching-nothing-says-nothing.md) | `--keys-are-lost` was silent about tokens that it could not fetch. |  | Fixed |
+| [`given-up-second-restore-runs`](bugs/given-up-second-restore-runs.md) | a restore of a restore that had been given up ran on, and confirmed payments. |  | Fixed |
+| [`hire-sets-no-name`](bugs/hire-sets-no-name.md) | hiring an employee who had no name said done, and set none. |  | Fixed |
+| [`late-word-passes-every-copy`](bugs/late-word-passes-every-copy.md) | an operator's word stayed in the folder, and vouched for every snapshot. |  | Fixed |
+| [`leaver-is-paid-unasked`](bugs/leaver-is-paid-unasked.md) | a past `Termination date` raised no Check. |  | Fixed |
+| [`next-registrar-ends-before-the-ledger`](bugs/next-registrar-ends-before-the-ledger.md) | a new registrar ended for good if it started before the ledger. |  | Fixed |
+| [`one-owner-holds-a-safes-money`](bugs/one-owner-holds-a-safes-money.md) | a multisig's reader followed from its first owner's signature. |  | Fixed |
+| [`payslip-redirects-a-wallets-pay`](bugs/payslip-redirects-a-wallets-pay.md) | opening a payslip changed which key got a wallet's pay. |  | Fixed |
+| [`proof-waits-for-a-silent-gateway`](bugs/proof-waits-for-a-silent-gateway.md) | `proveHandle` took 16 s to say that there was no proof. |  | Fixed |
+| [`registrar-named-as-its-own-key`](bugs/registrar-named-as-its-own-key.md) | key nodes could name the registrar's contract as its key, and then never another. |  | Fixed |
+| [`replaced-registrar-stays-ready`](bugs/replaced-registrar-stays-ready.md) | a registrar whose key had been replaced said that it was ready. |  | Fixed |
+| [`restore-revives-a-nomination`](bugs/restore-revives-a-nomination.md) | nominations of a registrar that were taken back counted again after a restore. |  | Fixed |
+| [`safe-blames-the-wrong-call`](bugs/safe-blames-the-wrong-call.md) | `waitForReceipt` said "reverted" of a Safe's call that had succeeded. |  | Fixed |
+| [`safes-share-a-public-reader`](bugs/safes-share-a-public-reader.md) | a wallet that signs on the chain had a reader that anybody could derive. |  | Fixed |
+| [`slow-safe-never-creates-a-firm`](bugs/slow-safe-never-creates-a-firm.md) | every try began with a step that was done. |  | Fixed |
+| [`small-ranges-stall-a-search`](bugs/small-ranges-stall-a-search.md) | a search for lists read each block alone on a ledger that searches few at once. |  | Fixed |
+| [`stall-alert-fires-on-ethereum`](bugs/stall-alert-fires-on-ethereum.md) | `LedgerNotFinalizing` fired between any two of Ethereum's epochs. |  | Fixed |
+| [`stopped-node-vouches-for-an-old-copy`](bugs/stopped-node-vouches-for-an-old-copy.md) | a node that was as old as a copy of the ledger vouched for it. |  | Fixed |
+| [`terms-refuses-leavers`](bugs/terms-refuses-leavers.md) | `terms` refused the firm's own list of staff once somebody had left. |  | Fixed |
+| [`testimony-can-be-replayed`](bugs/testimony-can-be-replayed.md) | anyone who had seen key nodes' calls could send them again. |  | Fixed |
+| [`trial-restore-halts-a-lone-ledger`](bugs/trial-restore-halts-a-lone-ledger.md) | key nodes that had tried a restore halted the live ledger for good. |  | Fixed |
+| [`two-wallets-share-one-purse`](bugs/two-wallets-share-one-purse.md) | one signer's wallets had one key for their money. |  | Fixed |
+| [`upgraded-key-nodes-stay-silent`](bugs/upgraded-key-nodes-stay-silent.md) | key nodes that were upgraded before the ledger told it nothing for ten minutes. |  | Fixed |
 
 ## Reads
 

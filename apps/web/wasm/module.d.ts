@@ -57,7 +57,8 @@ export function outline(file: Uint8Array | number[], layout: string): string;
 export function plan(page: any, firm: string, purpose: string, file: Uint8Array | number[], layout: string): Promise<string>;
 
 /**
- * Has the page's sender sign in, and gives the secret key of its reader.
+ * Has the page's sender sign in, and gives the secret keys of its reader and of that of 0.2.0, whether that
+ * is exposed, and whether the signature has a secret.
  */
 export function sign_in(page: any): Promise<string>;
 

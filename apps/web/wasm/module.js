@@ -252,7 +252,8 @@ export function plan(page, firm, purpose, file, layout) {
 }
 
 /**
- * Has the page's sender sign in, and gives the secret key of its reader.
+ * Has the page's sender sign in, and gives the secret keys of its reader and of that of 0.2.0, whether that
+ * is exposed, and whether the signature has a secret.
  * @param {any} page
  * @returns {Promise<string>}
  */
