@@ -19,6 +19,6 @@
 
 The table is from before the rules for signs, footnotes and last days. Each further catch costs several needless questions, which teach clerks to give `--yes`. What is left needs the meaning of the words, so it is quoted in the review.
 
-**Cost.** A harmless sentence in a language that the reader does not know needs a yes.
+**Cost.** A harmless sentence in a language that the reader does not know needs a yes. So do `spiff upsell`, `Final day push` and a `Trend` of `+` and `-`, which we wrote to provoke these rules.
 
 **Test.** `a_sign_a_month_or_a_sentence_counts_in_any_language` in `payroll-rules/tests/clerks/wordings.rs`. `a_wish_in_the_form_of_a_reason_needs_a_yes` is expected to fail.

@@ -5,7 +5,7 @@ use jiff::{ToSpan, civil::Date};
 use super::{Finding, about};
 use crate::{
     Period, dates,
-    sheet::{About, Dated, Problem, Row, Sheet, has_any, quoted},
+    sheet::{About, Dated, Problem, Row, Sheet, has_any, has_digit, quoted},
 };
 
 /// Pay is seldom later than this after its period.
@@ -38,7 +38,8 @@ pub(super) fn leavers<T>(
     let until = if pays_salary { period.last } else { period.first };
     let is_past = |text: &str, until: Date, since: Date| {
         let readings = dates::of_cells([text].into_iter(), period.first);
-        !readings.is_empty() && readings.iter().all(|it| (since..until).contains(&it.last))
+        // `Jan` alone may be a person.
+        has_digit(text) && !readings.is_empty() && readings.iter().all(|it| (since..until).contains(&it.last))
     };
     let named = lines.iter().filter_map(|row| {
         let has_start = row.value.dates.iter().any(|(it, _)| *it == Dated::Start);

@@ -52,7 +52,7 @@ pub(crate) use self::{
     table::quoted,
     times::Time,
     vocabulary::{is_subject, without_names},
-    words::has_any,
+    words::{has_any, has_digit},
 };
 use crate::{Cents, Hex, Period};
 

@@ -26,7 +26,9 @@ pub(super) const OTHER_TIMES: &str =
 /// Dates under any other unknown header are doubted too, but only if some lines have none.
 const LEAVING: &str = "termination terminated term termed separation separated leaving leaver left exit resignation \
     resigned dismissal dismissed austritt austrittsdatum sortie baja";
-const LAST_DAY: &str = "last final day of work working worked employment employed";
+/// Any other word makes it another date, as in `Term start`.
+const BESIDE_LEAVING: &str =
+    "last final leave day date dt fecha de of on effective work working worked employment employed employee";
 const REMARKS: &str = "reason description note notes comment comments remark remarks memo instruction instructions message bemerkung \
     bemerkungen anmerkung kommentar hinweis notiz remarque remarques commentaire nota notas comentario comentarios \
     observaciones observações opmerking";
@@ -171,7 +173,10 @@ pub(super) fn names_others(header: &str) -> bool {
 
 /// Whether its dates are those on which people were let go, or resigned.
 pub(super) fn names_leaving(header: &str) -> bool {
-    has_any(header, LEAVING) || (has_any(header, "last final") && has_only(header, LAST_DAY))
+    let says_leaving = has_any(header, LEAVING)
+        || (has_any(header, "last final") && has_any(header, "day"))
+        || simplified(header) == "leavedate";
+    says_leaving && words(header).all(|it| is_among(it, LEAVING) || is_among(it, BESIDE_LEAVING))
 }
 
 /// Whether its dates end contracts, which a newcomer may well have.

@@ -276,6 +276,7 @@ impl Watch {
         let is_odd = self.role == Role::Unknown
             && self.speech == Speech::Unknown
             && !(self.is_of_other_times || self.names_leaving)
+            && words(&self.column.name).any(|it| matches!(sense(it), None | Some(Sense::Against)))
             && self.peers.is_sparse(lines);
         let dates = self.peers.samples().filter(move |(_, text)| is_odd && is_date(text));
         dates.cloned().map(|(line, text)| OddDate { line, header: self.column.name.clone(), text })

@@ -72,7 +72,9 @@ fn harmless_words_raise_no_question() {
 #[test]
 fn a_leavers_last_day_needs_a_yes() {
     let file = |header, anns, bobs| format!("address,bonus,{header}\nANN,5.00,{anns}\nBOB,6.00,{bobs}");
-    for header in ["Termination date", "Term Date", "Last day worked", "Contract end", "Austrittsdatum"] {
+    for header in
+        ["Termination date", "Term Date", "Last day worked", "Leave date", "Contract end", "Austrittsdatum"]
+    {
         for last_day in ["2027-01-15", "01/15/2025", "15 Feb 2027"] {
             pay(&file(header, "2027-12-31", last_day)).is(NeedsYes, "line 3: the last day is given as");
         }
@@ -82,7 +84,14 @@ fn a_leavers_last_day_needs_a_yes() {
     for unknown in ["Offboarded", "DOT", "Lopetus"] {
         pay(&file(unknown, "", "2027-01-15")).is(NeedsYes, "may be a last day");
     }
-    for (header, date) in [("DOB", "1980-01-15"), ("Hire date", "2027-01-15"), ("Last raise", "2027-01-15")] {
+    for (header, date) in [
+        ("DOB", "1980-01-15"),
+        ("Hire date", "2027-01-15"),
+        ("Last raise", "2027-01-15"),
+        ("Last paid", "2027-01-31"),
+        ("Term start", "2026-09-01"),
+        ("To", "Jan Oak"),
+    ] {
         pay(&file(header, "", date)).is(Clean, "$11.00");
     }
     // A leaver's final pay is usual, if the file works it out.
