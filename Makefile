@@ -100,7 +100,7 @@ SIDE_BY_SIDE := $(shell [ $(CORES) -ge 24 ] && echo -j)
 test:
 	$(MAKE) -j -Otarget lint test-contracts test-alerts test-record check-web test-programs
 	$(MAKE) -k $(SIDE_BY_SIDE) -o check-web -o test-programs test-rust test-web
-	$(MAKE) -o check-web test-harness test-nginx test-open-bugs
+	$(MAKE) $(SIDE_BY_SIDE) -o check-web -o test-programs test-harness test-nginx test-open-bugs
 
 # Clippy links nothing, so naming a libFuzzer that is not there spares it the C++ compiler.
 lint:

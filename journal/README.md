@@ -699,7 +699,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`spare-empties-a-key-in-use`](bugs/spare-empties-a-key-in-use.md) | a spare could empty a former key that was in use again. | T2 | Fixed |
 | [`spare-loses-the-years-before-a-gap`](bugs/spare-loses-the-years-before-a-gap.md) | a spare key lacked the years before a long absence. | N19 | Fixed |
 | [`staff-export-reads-two-blocks`](bugs/staff-export-reads-two-blocks.md) | the page's export of the staff mixed two times. |  | Fixed |
-| [`stale-backends-show-the-past`](bugs/stale-backends-show-the-past.md) | an endpoint that had stopped passed for the present. |  | Partly fixed |
+| [`stale-backends-show-the-past`](bugs/stale-backends-show-the-past.md) | an endpoint that had stopped passed for the present. |  | Fixed |
 | [`status-calls-earlier-code-its-own`](bugs/status-calls-earlier-code-its-own.md) | `status` called the contracts of 0.2.0 "this release's code". |  | Fixed |
 | [`strangers-firm`](bugs/strangers-firm.md) | a stranger's firm can pose as a worker's employer. |  | Partly fixed |
 | [`text-without-a-limit`](bugs/text-without-a-limit.md) | an employer could store a note or a profile of any size. |  | Fixed |
@@ -791,6 +791,9 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`trial-restore-halts-a-lone-ledger`](bugs/trial-restore-halts-a-lone-ledger.md) | key nodes that had tried a restore halted the live ledger for good. |  | Fixed |
 | [`two-wallets-share-one-purse`](bugs/two-wallets-share-one-purse.md) | one signer's wallets had one key for their money. |  | Fixed |
 | [`upgraded-key-nodes-stay-silent`](bugs/upgraded-key-nodes-stay-silent.md) | key nodes that were upgraded before the ledger told it nothing for ten minutes. |  | Fixed |
+| [`payday-uses-up-relayed-calls`](bugs/payday-uses-up-relayed-calls.md) | a third of a firm's 500 workers could not spend their pay without gas. |  | Fixed |
+| [`slow-ledger-answers-no-read`](bugs/slow-ledger-answers-no-read.md) | key nodes behind a slow ledger were ready, and answered no read of an old value. |  | Fixed |
+| [`still-weaker`](bugs/still-weaker.md) | eight groups of tests hold less than they did before key nodes and gateways spoke streams. |  | Open |
 
 ## Reads
 
