@@ -4,15 +4,15 @@
 use std::{
     convert::Infallible,
     sync::{Arc, atomic::Ordering},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::Result;
-use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::sleep;
 use veilpay_chain::{FollowError, RpcError, Tag};
 use veilpay_protocol::{
-    BatchId, BlockId, Tier,
+    BatchId, Block, BlockId, Tier,
     wire::{AskOperands, AskSettled},
 };
 use veilpay_scheduler::{Engine, OfferedOperands, OldBlock, StartSurvey};
@@ -23,6 +23,8 @@ const POLL: Duration = Duration::from_millis(100);
 /// A silent peer can add this much to a start.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
 const OPERANDS_TIMEOUT: Duration = Duration::from_secs(5);
+/// A ledger that is up, and has given no wanted block for this long, has lost them or the disk that they are on.
+const MISSED_AFTER: Duration = Duration::from_secs(5);
 
 /// Halts if the ledger has lost a final block whose results the store may hold. The follower cannot tell, since it
 /// resumes after the last checkpoint, which may be much older. Returns that block's number.
@@ -107,26 +109,49 @@ pub async fn fetch_operands(operator: Arc<Operator>, peer: usize, call: AskOpera
 }
 
 pub async fn read_history(operator: &Operator) -> Infallible {
+    let Operator { rpc, ctx, .. } = operator;
+    let (mut failing_since, mut has_warned, mut missed) = (None, false, None);
     loop {
         let wanted = operator.ask(Command::WantedBlocks).await.unwrap_or_default();
         if wanted.is_empty() || operator.store.is_congested() {
             sleep(POLL).await;
             continue;
         }
-        for block in until_answered(|| old_blocks(operator, &wanted)).await {
-            _ = operator.commands.send(Command::OldBlock(block)).await;
+        let read = |&number| rpc.final_block(number, ctx.network.contracts, operator.scope());
+        let outcomes = join_all(wanted.iter().map(read)).await;
+        let Err(error) = &outcomes[0] else {
+            (failing_since, has_warned) = (None, false);
+            let blocks: Vec<_> = outcomes.into_iter().map_while(Result::ok).map(Arc::new).collect();
+            for block in until_answered(|| with_roots(operator, &blocks)).await {
+                _ = operator.commands.send(Command::OldBlock(block)).await;
+            }
+            continue;
+        };
+        let is_up = error.is_an_answer() && rpc.header(Tag::Finalized).await.is_ok();
+        failing_since = failing_since.or(Some(Instant::now())).filter(|_| is_up);
+        if failing_since.is_some_and(|since| since.elapsed() > MISSED_AFTER) {
+            if !std::mem::replace(&mut has_warned, true) {
+                let block = wanted[0];
+                tracing::warn!(block, %error, "the ledger cannot give an old block; this operator is incomplete until it does");
+            }
+            for (&number, _) in wanted.iter().zip(&outcomes).take_while(|(_, outcome)| outcome.is_err()) {
+                _ = operator.commands.send(Command::MissedBlock(number)).await;
+            }
+            // A whole archive may be away, and there is no pause while that brings it further.
+            if missed.replace(wanted[0]) != Some(wanted[0]) {
+                continue;
+            }
         }
+        sleep(POLL).await;
     }
 }
 
-async fn old_blocks(operator: &Operator, numbers: &[u64]) -> Result<Vec<OldBlock>, RpcError> {
-    let read = |&number| operator.rpc.final_block(number, operator.ctx.network.contracts, operator.scope());
-    let blocks = try_join_all(numbers.iter().map(read)).await?;
+async fn with_roots(operator: &Operator, blocks: &[Arc<Block>]) -> Result<Vec<OldBlock>, RpcError> {
     let busy = blocks.iter().filter(|block| block.computations().next().is_some());
     let batches =
         busy.flat_map(|block| [Tier::Covered, Tier::BestEffort].map(|it| BatchId::new(block.number, it)));
     let roots = final_roots(operator, &batches.collect::<Vec<_>>()).await?;
-    Ok(blocks.into_iter().map(|block| OldBlock::new(Arc::new(block), &roots)).collect())
+    Ok(blocks.iter().map(|block| OldBlock::new(block.clone(), &roots)).collect())
 }
 
 /// Waits out an unreachable ledger, which whoever watches its tips reports.

@@ -17,6 +17,8 @@ pub enum Command {
     Operands(usize, CheckedOperands),
     WantedBlocks(oneshot::Sender<Vec<u64>>),
     OldBlock(OldBlock),
+    /// The ledger is up, and cannot give this wanted block.
+    MissedBlock(u64),
     /// The reply is `None` if the handle may be of a block that has not been taken in yet.
     Locate(Handle, oneshot::Sender<Option<HandleReport>>),
 }

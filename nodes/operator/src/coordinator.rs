@@ -289,6 +289,7 @@ impl Coordinator {
             Command::Operands(peer, checked) => self.catch_up.on_operands(&mut self.engine, peer, checked),
             Command::WantedBlocks(reply) => _ = reply.send(self.catch_up.wanted_blocks(&self.engine)),
             Command::OldBlock(block) => self.engine.take_old_block(block)?,
+            Command::MissedBlock(number) => self.engine.miss_old_block(number),
             Command::Locate(handle, reply) => {
                 let finalized = self.operator.status.lock().finalized;
                 let state = self.catch_up.state(&self.engine, handle)?;

@@ -4,6 +4,7 @@
 //!
 //! When they are computed again, no block may stay in the page waiting for best-effort work, which can take any time.
 //! Such a block is **passed**: its other operations are done, and it is forgotten. A second reading completes it.
+//! A block that the ledger cannot give is passed too, so that all later ones are copied meanwhile.
 //!
 //! The newest may have no checkpoint yet, and people may wait for their work. Those are **hurried**: they are read before
 //! all others, and their covered work is taken in like that of a new block. The page later only steps over them.
@@ -69,6 +70,8 @@ pub struct History {
     needed: BTreeMap<u64, BTreeMap<ProgramId, Address>>,
     /// Blocks whose best-effort programs were taken ahead of their turn.
     read_early: BTreeSet<u64>,
+    /// Unread blocks that the ledger could not give. None is wanted out of its turn.
+    missed: BTreeSet<u64>,
     /// The checkpoints of skipped batches, until those are in the engine's hands.
     pub records: BTreeMap<BatchId, Record>,
 }
@@ -95,13 +98,42 @@ impl History {
             is_second_reading: false,
             needed: BTreeMap::new(),
             read_early: BTreeSet::new(),
+            missed: BTreeSet::new(),
             records: BTreeMap::new(),
         }
     }
 
     /// Whether nothing is known yet of this block's best-effort programs.
     pub fn is_unread(&self, block: u64) -> bool {
-        (self.next..=*self.blocks.end()).contains(&block) && !self.read_early.contains(&block)
+        self.is_to_come(block) && !self.read_early.contains(&block)
+    }
+
+    /// Whether this block has yet to be read in its turn for the first time.
+    pub fn is_to_come(&self, block: u64) -> bool {
+        (self.next..=*self.blocks.end()).contains(&block) || self.missed.contains(&block)
+    }
+
+    /// The first such block.
+    pub fn first_to_come(&self) -> Option<u64> {
+        let first = self.missed.first().map_or(self.next, |&missed| missed.min(self.next));
+        self.blocks.contains(&first).then_some(first)
+    }
+
+    /// Goes on without a block that the ledger cannot give, once all before it have left the page.
+    pub fn miss(&mut self, block: u64) {
+        let is_next = block == self.next && block < self.hurried.start && self.page.is_empty();
+        if self.is_unread(block) && (is_next || self.needed.contains_key(&block)) {
+            self.missed.insert(block);
+        }
+        if is_next {
+            self.read_early.remove(&block);
+            self.next += 1;
+            self.leave_for_later(block);
+        }
+    }
+
+    fn leave_for_later(&mut self, block: u64) {
+        self.passed = Some(self.passed.as_ref().map_or(block, |it| *it.start())..=block);
     }
 
     /// Whether every covered batch is saved, and every best-effort one is in the backlog.
@@ -119,7 +151,8 @@ impl History {
     pub fn pass(&mut self, doing: Vec<Handle>) {
         let Pending { block, missing } = &mut self.page[self.started - 1];
         *missing = doing;
-        self.passed = Some(self.passed.as_ref().map_or(block.number, |it| *it.start())..=block.number);
+        let number = block.number;
+        self.leave_for_later(number);
     }
 
     /// Whether this is the block that the second reading wants next. If so, it moves on.
@@ -144,8 +177,10 @@ impl History {
 
     /// Those that covered work waits for, or else the next to hurry, or else the next in order if there is room.
     pub fn wanted(&self, may_hurry: bool, has_room: bool) -> Vec<u64> {
-        if !self.needed.is_empty() {
-            return self.needed.keys().copied().take(BLOCKS_AT_ONCE).collect();
+        let needed = self.needed.keys().copied().filter(|block| !self.missed.contains(block));
+        let needed: Vec<_> = needed.take(BLOCKS_AT_ONCE).collect();
+        if !needed.is_empty() {
+            return needed;
         }
         if may_hurry && self.blocks.contains(&self.hurried.end) {
             return (self.hurried.end..=*self.blocks.end()).take(BLOCKS_AT_ONCE).collect();
@@ -174,7 +209,8 @@ impl History {
 
     /// Notes that an unread block has been read, and returns what was needed of it.
     pub fn read(&mut self, block: u64) -> BTreeMap<ProgramId, Address> {
-        self.read_early.insert(block);
+        self.missed.remove(&block);
+        self.read_early.extend((block >= self.next).then_some(block));
         self.needed.remove(&block).unwrap_or_default()
     }
 

@@ -52,10 +52,11 @@ impl<A: Archive> Engine<A> {
 
         if let Some(history) = &mut self.history {
             for tier in [Tier::Covered, Tier::BestEffort] {
-                let first = if tier == Tier::Covered { *history.blocks.start() } else { history.next };
-                let skipped =
-                    records(block, tier).filter(|(of, _)| (first..=*history.blocks.end()).contains(of));
-                history.records.extend(skipped.map(|(of, record)| (BatchId::new(of, tier), record)));
+                for (of, record) in records(block, tier) {
+                    if history.is_to_come(of) || tier == Tier::Covered && history.blocks.contains(&of) {
+                        history.records.insert(BatchId::new(of, tier), record);
+                    }
+                }
             }
         }
         for (program, sponsor) in self.paid.take_inherited() {

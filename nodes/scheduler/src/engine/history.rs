@@ -90,9 +90,17 @@ impl<A: Archive> Engine<A> {
             }
             let history = self.history.as_mut().expect("it has unread blocks");
             history.push(Pending { block: block.clone(), missing });
-            self.backlog.set_first_unread(Some(history.next).filter(|next| history.blocks.contains(next)));
         }
+        self.backlog.set_first_unread(self.history.as_ref().and_then(History::first_to_come));
         needed.into_iter().try_for_each(|(program, sponsor)| self.promote(&[program], sponsor))
+    }
+
+    /// The ledger cannot give this wanted block. It is wanted again after all the others, unless it is to be hurried.
+    pub fn miss_old_block(&mut self, number: u64) {
+        if let Some(history) = &mut self.history {
+            history.miss(number);
+            self.backlog.set_first_unread(history.first_to_come());
+        }
     }
 
     pub(crate) fn wanted_blocks(&self, must_recompute: bool) -> Vec<u64> {

@@ -101,6 +101,32 @@ fn it_reads_no_further_than_a_page_ahead_of_what_it_has_copied() {
 }
 
 #[test]
+fn it_copies_what_follows_blocks_that_the_ledger_cannot_give_and_those_once_it_can() {
+    for tier in [Tier::Covered, Tier::BestEffort] {
+        let mut rig = Rig::new(1);
+        rig.tier = tier;
+        let old = past(&mut rig, 30, 1);
+        wipe(&mut rig);
+        let is_away = |block: u64| matches!(block, 3..=12 | 20);
+        for _ in 0..100 {
+            rig.catch_up.advance(&mut rig.engine, true).unwrap();
+            for block in rig.catch_up.wanted_blocks(&rig.engine) {
+                if is_away(block) { rig.engine.miss_old_block(block) } else { rig.read_old_block(block) }
+            }
+            rig.copy();
+            rig.take_complete();
+        }
+        assert!((1..).zip(&old).all(|(block, &handle)| rig.has(handle) != is_away(block)), "{tier:?}");
+        let recording = Recording::new(&Network::default(), 0, Some(rig.chain[30].id()));
+        assert_eq!(rig.engine.resumable(&recording).map(|block| block.number), Some(2));
+        assert_eq!(rig.catch_up.stage(), Stage::Backfilling);
+
+        backfill(&mut rig, Rig::copy);
+        assert!(old.iter().all(|&handle| rig.has(handle)));
+    }
+}
+
+#[test]
 fn an_operand_that_no_peer_has_is_computed_again_from_the_ledger() {
     let mut rig = Rig::new(1);
     let old = past(&mut rig, 30, 2);

@@ -38,6 +38,15 @@ fn the_same_when_hurried_blocks_fill_the_memory() {
     play_all(true, true, Policy { max_backlog_bytes: 1000, ..Policy::default() });
 }
 
+#[test]
+fn the_same_when_the_ledger_often_cannot_give_an_old_block() {
+    play_each(|seed| History {
+        misses: true,
+        hurries: seed % 3 == 2,
+        ..History::new(seed, true, Policy::default())
+    });
+}
+
 /// Any payslip is late once a job has been handed out since it was paid for, and work soon ages.
 #[test]
 fn the_same_when_payslips_are_asked_for_late_paid_for_again_and_grow_old() {
@@ -103,6 +112,8 @@ struct History {
     marks: bool,
     forgets: bool,
     slices: bool,
+    /// The ledger often fails to give an old block.
+    misses: bool,
     /// The skipped blocks that the engine has not read in order yet.
     unread: Range<u64>,
     now_ms: u64,
@@ -122,6 +133,7 @@ impl History {
             marks: false,
             forgets: false,
             slices: false,
+            misses: false,
             unread: 0..0,
             now_ms: 0,
         }
@@ -313,7 +325,13 @@ impl History {
     }
 
     fn read_history(&mut self) {
-        for block in self.rig.read_history() {
+        self.rig.catch_up.advance(&mut self.rig.engine, true).unwrap();
+        for block in self.rig.catch_up.wanted_blocks(&self.rig.engine) {
+            if self.misses && self.rng.gen_ratio(1, 4) {
+                self.rig.engine.miss_old_block(block);
+                break;
+            }
+            self.rig.read_old_block(block);
             self.unread.start += u64::from(block == self.unread.start);
         }
     }
