@@ -22,7 +22,7 @@ use veilpay_localnet::changes::{KEY_NODE, approve};
 use veilpay_localnet::deployment::{CommitteeFile, deploy, first_dealing_key};
 use veilpay_node::{Context, NodeConfig, identity_file, network_file};
 use veilpay_protocol::abi::Committees::{
-    Ceremony, Change, ceremonyOfCall, dealCall, dealingOfCall, publicKeysCall,
+    Ceremony, Change, ceremonyOfCall, dealCall, dealingOfCall, endorsementOfCall, publicKeysCall,
 };
 use veilpay_protocol::{B256, BlockId, Digest, GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo};
 
@@ -322,6 +322,32 @@ async fn a_key_node_that_is_two_blocks_from_the_head_does_not_serve_yet() {
     }
     drop(polled);
     all_ready(&[node]).await;
+}
+
+/// So a dealer that is killed for good at any moment leaves no ceremony whose proof cannot be finished.
+#[tokio::test(flavor = "multi_thread")]
+async fn whoever_has_dealt_has_signed_its_part_of_the_proof() {
+    let site = Site::new().await;
+    let nodes = site.start_all();
+    all_ready(&nodes).await;
+    let members = Vec::from_iter((0..KEY_NODES).map(|index| identity(index).address()));
+    let refresh = Change { role: KEY_NODE, members: members.clone(), threshold: 3, ..Change::default() };
+    for index in 0..3 {
+        approve(&Sender::new(&site.watcher, Arc::new(identity(index))), &site.network, &refresh)
+            .await
+            .unwrap();
+    }
+    let (rpc, contract) = (site.watcher.rpc(), site.network.contracts.committees);
+    let enough_have_dealt = async || {
+        let dealers = rpc.call(contract, &ceremonyOfCall { serial: 1 }, Tag::Head).await.unwrap().dealers;
+        for &seat in &dealers {
+            let call =
+                endorsementOfCall { serial: 1, keyNode: members[usize::from(seat)], isOfOutcome: false };
+            assert!(!rpc.call(contract, &call, Tag::Head).await.unwrap().is_empty(), "{seat} has not signed");
+        }
+        dealers.len() >= 3
+    };
+    eventually("a threshold has dealt", enough_have_dealt).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -218,8 +218,8 @@ impl Member<'_> {
         let settled = self.contract.call(&progressCall, Tag::Finalized).await?;
         if settled.isDealing && settled.serial == newest.serial {
             let ceremony = self.contract.ceremony(settled.serial, Tag::Finalized).await?;
-            let dealt = self.deal(&ceremony).await;
             let endorsed = self.endorse(&ceremony).await;
+            let dealt = self.deal(&ceremony).await;
             self.confirm(&ceremony).await.and(dealt).and(endorsed)?;
         }
         Ok(Pace::Busy)
@@ -263,7 +263,7 @@ impl Member<'_> {
         self.contract.send(&dealCall { serial, dealing }, 0).await
     }
 
-    /// One who leaves may never run again, so it signs its part of the proof now.
+    /// One who leaves may never run again, so it signs its part of the proof before its dealing can count.
     async fn endorse(&self, ceremony: &Ceremony) -> Result<()> {
         let hands_over = self.seat.is_some() && ceremony.previous != ceremony.roster.epoch;
         if hands_over { handovers::endorse(self.contract, ceremony, B256::ZERO).await } else { Ok(()) }
