@@ -28,8 +28,6 @@ const CHECK_FILES_EVERY: Duration = Duration::from_secs(15);
 pub struct Handovers<'a> {
     contract: &'a Contract<'a>,
     proofs: Proofs,
-    /// The epochs whose proofs are on disk, each with the one before it. `None` until the folder has been read.
-    kept: Option<BTreeMap<u32, u32>>,
     /// Those that still lack signatures.
     open: BTreeMap<u32, Handover>,
     started_at: Instant,
@@ -39,7 +37,7 @@ pub struct Handovers<'a> {
 impl<'a> Handovers<'a> {
     pub fn new(contract: &'a Contract<'a>, trouble: KeyTrouble) -> Self {
         let (proofs, now) = (Proofs::of(contract.ctx, trouble), Instant::now());
-        Self { contract, proofs, kept: None, open: BTreeMap::new(), started_at: now, next_look: now }
+        Self { contract, proofs, open: BTreeMap::new(), started_at: now, next_look: now }
     }
 
     /// A node starts again with each epoch and after a restore, so a process has either a proof to give back, or some to keep.
@@ -48,16 +46,11 @@ impl<'a> Handovers<'a> {
             return Ok(());
         }
         let epoch = self.contract.ctx.network.key_nodes.epoch;
-        let kept = match &self.kept {
-            Some(kept) => kept,
-            None => {
-                let files = self.proofs.read_numbered().await?;
-                let found = files.iter().filter_map(|bytes| Handover::abi_decode(bytes).ok());
-                self.kept.insert(found.map(|it| (it.ceremony.roster.epoch, it.ceremony.previous)).collect())
+        // At each look, since the backup's disk may have been away at the last.
+        for later in self.proofs.epochs().await?.into_iter().rev().take_while(|&it| it > epoch) {
+            if let Some(lost) = self.read(later).await?.filter(|it| it.ceremony.previous == epoch) {
+                return self.give_back(lost).await;
             }
-        };
-        if let Some((&lost, _)) = kept.iter().rfind(|(_, previous)| **previous == epoch) {
-            return self.give_back(lost).await;
         }
         self.next_look = Instant::now() + LONGEST_PAUSE.min(self.started_at.elapsed() / 8);
         if self.keep_all(epoch).await? {
@@ -66,13 +59,13 @@ impl<'a> Handovers<'a> {
         Ok(())
     }
 
-    async fn give_back(&self, epoch: u32) -> Result<()> {
+    async fn give_back(&self, handover: Handover) -> Result<()> {
+        let epoch = handover.ceremony.roster.epoch;
         let is_seated =
             async || anyhow::Ok(self.contract.call(&epochsCall, Tag::Head).await?.keyNodes >= epoch);
         if is_seated().await? {
             return Ok(());
         }
-        let handover = self.read(epoch).await?.context("its proof of a ceremony is gone")?;
         // Every key node tries, and all but the first are too late.
         let sent = match mark_of(self.contract, epoch).await? {
             Some(_) => self.contract.send(&reseatCall { handover }, 0).await,

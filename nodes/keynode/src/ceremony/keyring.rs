@@ -21,6 +21,8 @@ const FOUNDING: &str = "founding";
 pub struct Keyring {
     first: DealingKey,
     own: PathBuf,
+    /// In the data folder. It stands in for `own` if that cannot be written, as beside a mounted secret.
+    spare: Option<PathBuf>,
     backup: Option<PathBuf>,
     /// Where [`founding_key`] has put one.
     founding: Vec<PathBuf>,
@@ -43,7 +45,8 @@ pub fn founding_key(identity: &Identity, file: &Path, backup: Option<&Path>) -> 
 impl Keyring {
     pub fn new(ctx: &Context) -> Self {
         let (config, network) = (ctx.config(), ctx.network.contracts.committees.to_string());
-        Self::at(&ctx.identity, &config.identity, config.backup.as_deref(), &network)
+        let keyring = Self::at(&ctx.identity, &config.identity, config.backup.as_deref(), &network);
+        Self { spare: keyring.own.file_name().map(|name| ctx.data_dir.join(name)), ..keyring }
     }
 
     fn at(identity: &Identity, file: &Path, backup: Option<&Path>, network: &str) -> Self {
@@ -54,7 +57,7 @@ impl Keyring {
         };
         let ((own, backup), (founding, its_backup)) = (folders(network), folders(FOUNDING));
         let founding = [founding].into_iter().chain(its_backup).collect();
-        Self { first: key_of(identity), own, backup, founding, fresh: Mutex::default() }
+        Self { first: key_of(identity), own, spare: None, backup, founding, fresh: Mutex::default() }
     }
 
     /// It looks at the backup only if it has to.
@@ -106,21 +109,24 @@ impl Keyring {
     fn write_to_both(&self, secret: &Identity) -> Result<B256> {
         let public = B256::new(key_of(secret).public());
         let write = |folder: &PathBuf| {
+            if read(folder, public).is_some() {
+                return Ok(());
+            }
             let path = path_of(folder, public);
             create_folder(folder).with_context(|| format!("cannot create {}", folder.display()))?;
             // It has this key's name, so it can only be a bad copy of it.
             _ = fs::remove_file(&path);
             identity_file::write(&path, secret).and_then(|()| identity_file::read(&path)).map(drop)
         };
-        let written = self.folders().filter(|folder| read(folder, public).is_none()).map(write);
-        Vec::from_iter(written).into_iter().collect::<Result<()>>().map(|()| public)
+        let own =
+            write(&self.own).or_else(|error| self.spare.as_ref().and_then(|it| write(it).ok()).ok_or(error));
+        own.and(self.backup.as_ref().map_or(Ok(()), write)).map(|()| public)
     }
 
     /// Erases each key that has not been among those `in_use` for 30 days. An empty file notes since when.
     pub fn erase_unused(&self, in_use: &[B256], now: SystemTime) -> Result<()> {
-        for file in self.folders().flat_map(fs::read_dir).flatten() {
-            let key = file?.path();
-            let (Some(public), note) = (public_in(&key), key.with_extension("unused")) else { continue };
+        let erase = |key: PathBuf| {
+            let (Some(public), note) = (public_in(&key), key.with_extension("unused")) else { return Ok(()) };
             match (in_use.contains(&public), fs::metadata(&note).and_then(|note| note.modified())) {
                 (true, Ok(_)) => fs::remove_file(note)?,
                 (false, Err(_)) => fs::File::create(note)?.set_modified(now)?,
@@ -132,17 +138,20 @@ impl Keyring {
                 }
                 _ => {}
             }
-        }
-        Ok(())
+            Ok(())
+        };
+        // A folder that has become read-only keeps no key in the others.
+        let files = self.folders().flat_map(fs::read_dir).flatten();
+        Vec::from_iter(files.map(|file| erase(file?.path()))).into_iter().collect()
     }
 
     fn secret_of(&self, public: B256) -> Option<Identity> {
-        let beside = [&self.own].into_iter().chain(self.founding.first());
+        let beside = [&self.own].into_iter().chain(&self.spare).chain(self.founding.first());
         beside.chain(&self.backup).chain(self.founding.get(1)).find_map(|folder| read(folder, public))
     }
 
     fn folders(&self) -> impl DoubleEndedIterator<Item = &PathBuf> {
-        std::iter::once(&self.own).chain(&self.backup)
+        std::iter::once(&self.own).chain(&self.spare).chain(&self.backup)
     }
 }
 
@@ -175,6 +184,7 @@ mod tests {
         Keyring {
             first: DealingKey::from_seed(&[1; 32]),
             own: dir.join("own"),
+            spare: None,
             backup: backup.map(|it| dir.join(it)),
             founding: Vec::new(),
             fresh: Mutex::default(),
@@ -253,6 +263,20 @@ mod tests {
         let keyring = Keyring { own: dir.path().join("gone/own"), ..keyring(dir.path(), Some("backup")) };
         (0..3).for_each(|_| assert!(keyring.next(B256::ZERO, None).is_err()));
         assert_eq!(fs::read_dir(dir.path().join("backup")).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn a_node_that_cannot_write_beside_its_identity_has_its_own_copy_in_its_data_folder() {
+        let (dir, start) = (tempfile::tempdir().unwrap(), SystemTime::now());
+        let [own, data, backup] = ["unwritable/own", "data", "backup"].map(|name| dir.path().join(name));
+        let keyring = Keyring { own, spare: Some(data.clone()), ..keyring(dir.path(), Some("backup")) };
+        let key = keyring.next(B256::ZERO, None).unwrap();
+        for lost in [&data, &backup, &data] {
+            fs::remove_dir_all(lost).unwrap();
+            assert!(keyring.find(key).is_some() && keyring.refill(&[key]).unwrap());
+        }
+        [start, start + KEPT_UNUSED_FOR].iter().for_each(|&now| keyring.erase_unused(&[], now).unwrap());
+        assert!(keyring.find(key).is_none());
     }
 
     #[test]

@@ -38,6 +38,7 @@ use registration::Registration;
 
 const BUSY_POLL: Duration = Duration::from_millis(100);
 const IDLE_POLL: Duration = Duration::from_secs(1);
+const DISK_PATIENCE: Duration = Duration::from_secs(10);
 /// Whoever happens to confirm last also pays for seating the committee.
 const SEATING_GAS_PER_KEY_NODE: u64 = 70_000;
 

@@ -1,20 +1,25 @@
-//! The folder of the proofs that a key node keeps for a restored ledger.
+//! The proofs that a key node keeps for a restored ledger, beside its identity key and in its backup.
+//!
+//! Either copy will do, whichever of the two disks could be written at the time.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::{fs, io};
 
 use anyhow::{Context as _, Result};
+use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 use veilpay_node::{Context, whole_file};
 use veilpay_protocol::Digest;
 
-use super::KeyTrouble;
-
-const TRIAL: &str = "trial";
+use super::{DISK_PATIENCE, KeyTrouble};
 
 pub struct Proofs {
-    /// It writes to the last.
-    folders: Vec<PathBuf>,
+    own: PathBuf,
+    /// Locked while it is used, so that a disk which hangs holds only one thread.
+    backup: Option<Arc<Mutex<PathBuf>>>,
     trouble: KeyTrouble,
 }
 
@@ -29,39 +34,58 @@ impl Proofs {
         )
     }
 
-    /// The backup's disk may hang, so it is used only if `own` cannot be written, as beside a mounted secret.
     fn at(own: PathBuf, backup: Option<PathBuf>, trouble: KeyTrouble) -> Self {
-        let trial = || write(&own, TRIAL, &[]).and_then(|()| fs::remove_file(own.join(TRIAL)));
-        let backup = backup.filter(|_| trial().is_err());
-        Self { folders: [own].into_iter().chain(backup).collect(), trouble }
+        Self { own, backup: backup.map(|folder| Arc::new(folder.into())), trouble }
     }
 
-    /// `None` if it is missing or damaged. It is then made again from the ledger.
+    /// Makes a copy that is missing or damaged again from the other. `None` if both are.
     pub async fn read(&self, name: &str) -> Result<Option<Vec<u8>>> {
-        let paths = Vec::from_iter(self.folders.iter().map(|folder| folder.join(name)));
-        Ok(spawn_blocking(move || paths.iter().find_map(|path| read(path))).await?)
+        let name = name.to_owned();
+        let file = name.clone();
+        match self.in_each(move |folder| read(&folder.join(&file))).await? {
+            (Some(bytes), Some(None)) | (None, Some(Some(bytes))) => {
+                let copy = bytes.clone();
+                let refill = move |folder: &Path| {
+                    _ = read(&folder.join(&name)).is_none().then(|| write(folder, &name, &copy));
+                };
+                self.in_each(refill).await.map(|_| Some(bytes))
+            }
+            (own, _) => Ok(own),
+        }
     }
 
-    /// Those that are named by a number.
-    pub async fn read_numbered(&self) -> Result<Vec<Vec<u8>>> {
-        let folders = self.folders.clone();
-        let read_all = move || {
-            let files = folders.iter().flat_map(fs::read_dir).flatten().flatten();
-            let numbered = files.filter(|file| file.file_name().to_string_lossy().parse::<u32>().is_ok());
-            numbered.filter_map(|file| read(&file.path())).collect()
+    /// The epochs that name a file.
+    pub async fn epochs(&self) -> Result<BTreeSet<u32>> {
+        let list = |folder: &Path| {
+            let files = fs::read_dir(folder).into_iter().flatten().flatten();
+            Vec::from_iter(files.filter_map(|file| file.file_name().to_str()?.parse::<u32>().ok()))
         };
-        Ok(spawn_blocking(read_all).await?)
+        let (own, backup) = self.in_each(list).await?;
+        Ok(own.into_iter().chain(backup.unwrap_or_default()).collect())
     }
 
     pub async fn write(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
-        let folder = self.folders.last().expect("it has its own");
-        let (to, name) = (folder.clone(), name.to_owned());
-        let written = spawn_blocking(move || write(&to, &name, &bytes)).await?;
+        let name = name.to_owned();
+        let (own, backup) = self.in_each(move |folder| write(folder, &name, &bytes)).await?;
+        let written = if matches!(backup, Some(Ok(()))) { Ok(()) } else { own };
         self.trouble.set_of_proofs(written.is_err().then_some(
             "cannot keep the proof of a change of key nodes, which a restore needs; let it write beside its identity \
              key, or set `backup`",
         ));
-        written.with_context(|| format!("cannot write to {}", folder.display()))
+        written.with_context(|| format!("cannot write to {}", self.own.display()))
+    }
+
+    /// What `work` gives in its own folder, and in the backup if there is one that answers.
+    async fn in_each<T: Send + 'static>(
+        &self,
+        work: impl Fn(&Path) -> T + Clone + Send + 'static,
+    ) -> Result<(T, Option<T>)> {
+        let (folder, own_work) = (self.own.clone(), work.clone());
+        let own = spawn_blocking(move || own_work(&folder)).await?;
+        let Some(backup) = self.backup.clone().and_then(|it| it.try_lock_owned().ok()) else {
+            return Ok((own, None));
+        };
+        Ok((own, timeout(DISK_PATIENCE, spawn_blocking(move || work(&backup))).await.ok().transpose()?))
     }
 }
 
@@ -88,6 +112,32 @@ mod tests {
 
         let backup = || Some(dir.path().join("backup"));
         start(backup()).write("1", vec![7]).await.unwrap();
-        assert_eq!((start(backup()).read_numbered().await.unwrap(), trouble.get()), (vec![vec![7]], None));
+        assert_eq!((start(backup()).read("1").await.unwrap(), trouble.get()), (Some(vec![7]), None));
+    }
+
+    #[tokio::test]
+    async fn a_proof_on_either_disk_is_found_and_put_on_the_other() {
+        for (absent, other) in [("own", "backup"), ("backup", "own")] {
+            let dir = tempfile::tempdir().unwrap();
+            let [own, backup] = ["own/proofs", "backup/proofs"].map(|name| dir.path().join(name));
+            let start = || Proofs::at(own.clone(), Some(backup.clone()), KeyTrouble::default());
+            fs::create_dir(dir.path().join(other)).unwrap();
+            start().write("1", vec![7]).await.unwrap();
+
+            fs::create_dir(dir.path().join(absent)).unwrap();
+            assert_eq!(start().epochs().await.unwrap(), [1].into());
+            assert_eq!(start().read("1").await.unwrap(), Some(vec![7]));
+            fs::remove_dir_all(dir.path().join(other)).unwrap();
+            assert_eq!(start().read("1").await.unwrap(), Some(vec![7]), "it is only on the {other} disk");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_backup_that_hangs_is_passed_over() {
+        let dir = tempfile::tempdir().unwrap();
+        let proofs = Proofs::at(dir.path().join("own"), Some(dir.path().into()), KeyTrouble::default());
+        let _hung = proofs.backup.as_ref().unwrap().lock().await;
+        proofs.write("1", vec![7]).await.unwrap();
+        assert_eq!(proofs.read("1").await.unwrap(), Some(vec![7]));
     }
 }

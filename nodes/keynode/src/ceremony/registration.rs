@@ -15,12 +15,12 @@ use veilpay_chain::Tag;
 use veilpay_protocol::B256;
 use veilpay_protocol::abi::Committees::{cardOfCall, progressCall, registerCall, sittingCall};
 
+use super::DISK_PATIENCE;
 use super::contract::Contract;
 use super::keyring::Keyring;
 
 const CHECK_FILES_EVERY: Duration = Duration::from_secs(5);
 const ERASE_EVERY: Duration = Duration::from_secs(3600);
-const DISK_PATIENCE: Duration = Duration::from_secs(10);
 /// No point of the curve, so a ceremony deals nothing to it. Zero would mean that the node has never registered.
 const NO_KEY: B256 = B256::repeat_byte(0xff);
 
