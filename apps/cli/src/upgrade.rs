@@ -41,7 +41,7 @@ pub struct DeployCodeArgs {
 
 #[derive(Args)]
 pub struct UpgradeArgs {
-    /// The network file of the first release. It is left as it is
+    /// The network file of the first release, or that of an upgrade which a restore has undone. It is left as it is
     #[arg(long, env = "VEILPAY_NETWORK", value_name = "FILE")]
     network: PathBuf,
     /// The new network file to write. If it is there already, the upgrade that it describes is finished
@@ -50,7 +50,8 @@ pub struct UpgradeArgs {
     /// The account that pays. It keeps no power, which every node and client verifies
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
-    /// The time from the approval of new members or code until the change. It is fixed for good [default: two days]
+    /// The time from the approval of new members or code until the change. It is fixed for good [default: two days,
+    /// or that of the undone upgrade]
     #[arg(long, value_name = "SECONDS")]
     change_delay: Option<u32>,
     /// How long to wait for each of the two steps to be final
@@ -105,9 +106,10 @@ async fn deploy_code(args: DeployCodeArgs, output: Output) -> Result<()> {
 }
 
 async fn upgrade_first_release(args: UpgradeArgs, output: Output) -> Result<()> {
+    let is_upgraded = || anyhow::anyhow!("{} is of this release already", args.network.display());
     let read_inputs = || {
         let old = network_file::read_of_any_release(&args.network)?;
-        anyhow::ensure!(old.needs_upgrade(), "{} is of this release already", args.network.display());
+        anyhow::ensure!(old.contracts.founding.is_some(), is_upgraded());
         let begun =
             args.out.try_exists()?.then(|| network_file::read_of_any_release(&args.out)).transpose()?;
         let is_its_upgrade =
@@ -125,6 +127,13 @@ async fn upgrade_first_release(args: UpgradeArgs, output: Output) -> Result<()> 
     };
     let (old, begun, payer) = read_inputs().map_err(|error| Exit::BadInput.because(error))?;
     let payer = connect(&old.ledger, payer).await?;
+    let (delay_s, old) = match old.needs_upgrade() {
+        true => (default_change_delay_s(), old),
+        false => {
+            let undone = upgrade::undone_by_a_restore(payer.rpc(), &old).await.map_err(refusal_or_outage)?;
+            (old.contracts.change_delay_s, undone.ok_or_else(|| Exit::BadInput.because(is_upgraded()))?)
+        }
+    };
 
     let network = match begun {
         Some(network) => {
@@ -139,7 +148,7 @@ async fn upgrade_first_release(args: UpgradeArgs, output: Output) -> Result<()> 
                 ));
             }
             output.progress("Deploying, and waiting for finality");
-            let delay_s = args.change_delay.unwrap_or_else(default_change_delay_s);
+            let delay_s = args.change_delay.unwrap_or(delay_s);
             let advice =
                 "No network file was written. Run the same command again; this try has cost only gas";
             let network = send_within(args.timeout, advice, upgrade::deploy(&payer, &old, delay_s)).await?;

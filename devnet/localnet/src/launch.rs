@@ -103,7 +103,7 @@ pub(crate) fn configure(plan: &Plan, node: &NodePlan, network: &Network) -> Resu
 /// Call it while the network file still names them.
 pub(crate) fn forget_earlier_ledger(plan: &Plan) -> Result<()> {
     let Some(earlier) = &plan.earlier else { return Ok(()) };
-    for file in plan.nodes_of(Role::Key).map(NodePlan::config_file).filter(|file| file.exists()) {
+    for file in plan.config_files_of(Role::Key).filter(|file| file.exists()) {
         let mut config = NodeConfig::read(&file)?;
         if config.ledger.take_if(|named| *named == earlier.ledger).is_some() {
             config.write(&file)?;

@@ -15,6 +15,7 @@
 
 pub mod changes;
 pub mod deployment;
+mod earlier;
 mod launch;
 mod localnet;
 mod nodes;
@@ -24,6 +25,7 @@ mod ports;
 mod processes;
 pub mod release;
 mod roles;
+mod starting;
 pub mod upgrade;
 
 pub use launch::rewrite_pad;

@@ -1,10 +1,17 @@
 //! A running local network.
 
-use std::{collections::BTreeMap, fs, path::PathBuf, process::ExitStatus, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::PathBuf,
+    process::ExitStatus,
+    sync::Arc,
+    time::Duration,
+};
 
 use alloy_primitives::{Address, Bytes, U256, uint};
 use anyhow::{Context, Result, ensure};
-use futures::{TryStreamExt, future::try_join_all, stream::FuturesUnordered};
+use futures::future::try_join_all;
 use rustix::process::Signal;
 use serde_json::json;
 use veilpay_chain::{Rpc, Sender, Tag, Watcher};
@@ -15,10 +22,13 @@ use crate::{
     NodeId, NodePlan, Pad, Plan, Role,
     changes::{self, role_of},
     deployment::{self, Deployment},
+    earlier::on_another_ledger,
     launch,
     nodes::{Nodes, PATIENCE, POLL},
-    plan::{CHANGE_DELAY_S, on_another_ledger},
-    release, upgrade,
+    plan::CHANGE_DELAY_S,
+    release,
+    starting::{start_ledger, start_members, without_keys},
+    upgrade,
 };
 
 /// 10,000 ether, the gas of a whole payday at a gwei.
@@ -35,11 +45,12 @@ pub struct Localnet {
     watcher: Watcher,
     funder: Sender,
     nodes: Nodes,
+    absent: BTreeSet<NodeId>,
 }
 
 impl Plan {
     /// Starts the ledger, deploys the contracts unless they are there, starts every other node, and waits
-    /// until the key is active and all are ready.
+    /// until the key is active and all are ready, but for the [absent](Localnet::absent).
     pub async fn start(self) -> Result<Localnet> {
         Localnet::launch(self).await
     }
@@ -47,13 +58,14 @@ impl Plan {
 
 impl Localnet {
     async fn launch(plan: Plan) -> Result<Self> {
-        let nodes = Nodes::new(plan)?;
-        let plan = &nodes.plan;
-        start_all(&nodes, plan.nodes_of(Role::Ledger)).await?;
+        let mut nodes = Nodes::new(plan)?;
+        start_ledger(&nodes).await?;
 
         // Not the advertised URL: set-up must work whatever a test puts in front of the ledger.
-        let rpc = Rpc::new(plan.direct_ledger_url())?;
+        let rpc = Rpc::new(nodes.plan.direct_ledger_url())?;
         veilpay_chain::check_fitness(&rpc).await?;
+        forget_a_lost_upgrade(&mut nodes.plan, &rpc).await?;
+        let plan = &nodes.plan;
         let watcher = Watcher::start(rpc.clone()).await.context("cannot reach the ledger")?;
         let funder = Sender::new(&watcher, Arc::new(plan.funder().clone()));
 
@@ -83,15 +95,13 @@ impl Localnet {
             format!("the ledger has not made the network's transactions final after {PATIENCE:?}")
         })??;
         let network = plan.network(&BTreeMap::new(), deployment);
+        let (sitting, _) = rpc.sitting(&network, Tag::Head).await?;
+        let keyless = without_keys(plan, &sitting)?;
         launch::forget_earlier_ledger(plan)?;
         network_file::write(&plan.network_file(), &network)?;
 
         tracing::info!("starting {} nodes, and waiting for the key", members().count());
         members().try_for_each(|node| launch::configure(plan, node, &network))?;
-        let (sitting, _) = rpc.sitting(&network, Tag::Head).await?;
-        let sits = |node: &&NodePlan| {
-            node.id.role == Role::Gateway || role_of(&sitting, node.identity.address()).is_some()
-        };
         let create_token = async {
             let Some(dollars) = plan.test_dollars(&network.contracts) else { return Ok(()) };
             let created = tokio::time::timeout(PATIENCE, dollars.create(&funder)).await;
@@ -99,7 +109,7 @@ impl Localnet {
         };
         let started = async {
             let started = tokio::try_join!(
-                start_all(&nodes, members().filter(sits)),
+                start_members(&nodes, &sitting, keyless),
                 nodes.start_registrar(),
                 create_token
             );
@@ -109,17 +119,22 @@ impl Localnet {
             started
         };
         // They halt a ledger whose folder is old.
-        tokio::select! {
-            started = started => started.map(drop)?,
+        let (absent, ..) = tokio::select! {
+            started = started => started?,
             ended = nodes.end_of_a_ledger() => return Err(ended),
-        }
+        };
         let adopted = async {
             while veilpay_chain::check_adoption(&rpc, &network).await.is_err() {
                 tokio::time::sleep(POLL).await;
             }
         };
         tokio::time::timeout(PATIENCE, adopted).await.context("the key nodes have not registered")?;
-        Ok(Self { network: Arc::new(network), rpc, watcher, funder, nodes })
+        Ok(Self { network: Arc::new(network), rpc, watcher, funder, nodes, absent })
+    }
+
+    /// The members without which it has started, since they have no key or did not get ready.
+    pub fn absent(&self) -> &BTreeSet<NodeId> {
+        &self.absent
     }
 
     pub fn plan(&self) -> &Plan {
@@ -306,11 +321,14 @@ impl Localnet {
     }
 }
 
-async fn start_all(nodes: &Nodes, which: impl Iterator<Item = &NodePlan>) -> Result<()> {
-    let ids: Vec<_> = which.map(|node| node.id).collect();
-    ids.iter().try_for_each(|&id| nodes.start(id))?;
-    // Unordered: if one key node has died, the others never get ready, and must not hide it.
-    ids.iter().map(|&id| nodes.wait_ready(id)).collect::<FuturesUnordered<_>>().try_collect().await
+/// The file is kept under another name, for whoever puts the ledger's newest folder back.
+async fn forget_a_lost_upgrade(plan: &mut Plan, rpc: &Rpc) -> Result<()> {
+    let Some(lost) = &plan.earlier else { return Ok(()) };
+    if let Some(old) = upgrade::undone_by_a_restore(rpc, lost).await? {
+        network_file::write(&plan.dir().join(format!("network-{}.toml", lost.contracts.committees)), lost)?;
+        plan.earlier = Some(old);
+    }
+    Ok(())
 }
 
 /// The contracts of an earlier start in the same folder.

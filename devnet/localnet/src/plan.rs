@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use veilpay_node::{TlsFiles, identity_file, network_file};
 use veilpay_protocol::{Address, Contracts, GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo};
@@ -16,6 +16,7 @@ use veilpay_token::TestDollars;
 use crate::{
     Ledger, Options, Ports, Registrar, Role,
     deployment::{CommitteeFile, Deployment, first_dealing_key},
+    earlier::{check_same, count_of_configured, founders, is_keyless},
 };
 
 /// What the ledger's replicas know each other by.
@@ -23,10 +24,10 @@ pub(crate) const REPLICAS_SECRET: &str = "ledger-secret.key";
 /// Whoever runs a local network holds every key, and needs no warning of a change.
 pub(crate) const CHANGE_DELAY_S: u32 = 2;
 const NETWORK_FILE: &str = "network.toml";
-const CONFIG_FILE: &str = "node.toml";
-const IDENTITY_FILE: &str = "identity.key";
-const FUNDER_FILE: &str = "funder.key";
-const REGISTRAR_DIR: &str = "registrar";
+pub(crate) const CONFIG_FILE: &str = "node.toml";
+pub(crate) const IDENTITY_FILE: &str = "identity.key";
+pub(crate) const FUNDER_FILE: &str = "funder.key";
+pub(crate) const REGISTRAR_DIR: &str = "registrar";
 
 /// A ledger node's index is its seat among the replicas, whichever of them leads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -129,19 +130,22 @@ pub struct Plan {
     /// The network that an earlier start left in the folder.
     pub(crate) earlier: Option<Network>,
     nodes: BTreeMap<NodeId, NodePlan>,
+    /// Operators and key nodes whose keys are gone, as a leaver's must be, each with a URL at which nobody answers.
+    keyless: BTreeMap<NodeId, String>,
     funder: Identity,
     /// One for each ledger node, or none.
     pub(crate) controls: Vec<SocketAddr>,
     pub(crate) registrar: Option<RegistrarPlan>,
     ports: Mutex<Ports>,
     /// Whether a lone ledger notes its progress in the user's own state folder, and so refuses an old copy of its data.
-    /// A network that is thrown away afterward leaves nothing there.
+    /// A network that is thrown away afterward leaves nothing there. A lasting one also starts again without members
+    /// that do not get ready, if it has its quorums.
     pub is_lasting: bool,
 }
 
 impl Plan {
     /// Reserves ports and makes each node's folder and identity. If `dir` holds a network, it must be the one that
-    /// `options` describe, and have all its keys. Only further gateways are made then.
+    /// `options` describe. Only further gateways are made then, and a member whose key is gone is left out.
     pub fn new(dir: impl AsRef<Path>, options: Options) -> Result<Self> {
         options.validate()?;
         let dir = std::path::absolute(dir)?;
@@ -159,10 +163,14 @@ impl Plan {
             (Role::Key, options.key_nodes),
         ];
 
-        let mut nodes = BTreeMap::new();
+        let (mut nodes, mut keyless) = (BTreeMap::new(), BTreeMap::new());
         for id in
             counts.into_iter().flat_map(|(role, count)| (0..count).map(move |index| NodeId { role, index }))
         {
+            if earlier.is_some() && is_keyless(&dir, id) {
+                keyless.insert(id, format!("http://{}", ports.take()?));
+                continue;
+            }
             let tls = options.gateway_tls.clone().filter(|_| id.role == Role::Gateway);
             nodes.insert(id, NodePlan::new(&dir, id, ports.take()?, tls)?);
         }
@@ -181,6 +189,7 @@ impl Plan {
             options,
             earlier,
             nodes,
+            keyless,
             funder,
             controls,
             registrar,
@@ -188,8 +197,12 @@ impl Plan {
             is_lasting: false,
         };
         for role in [Role::Operator, Role::Key] {
-            while plan.dir.join(plan.next_id(role).to_string()).join(CONFIG_FILE).exists() {
-                plan.add_newcomer(role)?;
+            for index in plan.next_id(role).index..count_of_configured(&plan.dir, role) {
+                let id = NodeId { role, index };
+                match is_keyless(&plan.dir, id) {
+                    true => _ = plan.keyless.insert(id, String::new()),
+                    false => _ = plan.add_newcomer(role)?,
+                }
             }
         }
         Ok(plan)
@@ -203,7 +216,21 @@ impl Plan {
     }
 
     fn next_id(&self, role: Role) -> NodeId {
-        NodeId { role, index: self.nodes_of(role).count() }
+        NodeId { role, index: self.ids_of(role).count() }
+    }
+
+    /// Those whose keys are gone too.
+    fn ids_of(&self, role: Role) -> impl Iterator<Item = NodeId> {
+        self.nodes.keys().chain(self.keyless.keys()).copied().filter(move |id| id.role == role)
+    }
+
+    pub(crate) fn config_files_of(&self, role: Role) -> impl Iterator<Item = PathBuf> {
+        self.ids_of(role).map(|id| self.dir.join(id.to_string()).join(CONFIG_FILE))
+    }
+
+    /// The founders whose keys are gone.
+    pub(crate) fn keyless_founders(&self) -> impl Iterator<Item = (NodeId, Address)> {
+        self.earlier.iter().flat_map(founders).filter(|(id, _)| self.keyless.contains_key(id))
     }
 
     /// Whether it is an operator or key node that the network did not begin with.
@@ -325,16 +352,22 @@ impl Plan {
 
     /// The members at their advertised URLs, or at those that `detours` gives.
     pub(crate) fn committee(&self, detours: &BTreeMap<NodeId, String>) -> CommitteeFile {
-        let members = |role| {
-            let url = |node: &NodePlan| detours.get(&node.id).unwrap_or(&node.url).clone();
-            self.nodes_of(role)
-                .filter(|node| !self.is_newcomer(node.id))
-                .map(move |node| (&node.identity, node.identity.address(), url(node)))
-        };
-        let deployed_key = |address| {
-            let earlier = self.earlier.as_ref()?;
-            Some(earlier.key_nodes[earlier.key_node_index(address)?].sealing_key)
-        };
+        let url =
+            |id| detours.get(&id).or(self.keyless.get(&id)).unwrap_or_else(|| &self.node(id).url).clone();
+        let new = |id| self.node(id).identity.address();
+        let operators = (0..self.options.operators).map(NodeId::operator).map(|id| OperatorInfo {
+            address: self.earlier.as_ref().map_or_else(|| new(id), |old| old.operators[id.index].address),
+            url: url(id),
+        });
+        let key_nodes = (0..self.options.key_nodes).map(NodeId::key).map(|id| match &self.earlier {
+            Some(old) => KeyNodeInfo { url: url(id), ..old.key_nodes[id.index].clone() },
+            None => KeyNodeInfo {
+                address: new(id),
+                sealing_key: first_dealing_key(&self.node(id).identity),
+                url: url(id),
+            },
+        });
+        let gateways = self.ids_of(Role::Gateway).map(|id| GatewayInfo { address: new(id), url: url(id) });
         CommitteeFile {
             operator_quorum: self.options.operator_quorum,
             key_threshold: self.options.key_threshold,
@@ -344,69 +377,11 @@ impl Plan {
                 _ => self.registrar.as_ref().map(|registrar| registrar.account),
             },
             registrar_url: self.registrar.as_ref().map(|registrar| format!("http://{}", registrar.listen)),
-            operators: members(Role::Operator)
-                .map(|(_, address, url)| OperatorInfo { address, url })
-                .collect(),
-            key_nodes: members(Role::Key)
-                .map(|(identity, address, url)| KeyNodeInfo {
-                    address,
-                    sealing_key: deployed_key(address).unwrap_or_else(|| first_dealing_key(identity)),
-                    url,
-                })
-                .collect(),
-            gateways: members(Role::Gateway).map(|(_, address, url)| GatewayInfo { address, url }).collect(),
+            operators: operators.collect(),
+            key_nodes: key_nodes.collect(),
+            gateways: gateways.collect(),
         }
     }
-}
-
-/// The ledger fixes a network's committees and their keys, but not their URLs. This writes nothing.
-fn check_same(dir: &Path, old: &Network, new: &Options) -> Result<()> {
-    let name = dir.display();
-    let sizes = [old.operators.threshold, old.operators.len(), old.key_nodes.threshold, old.key_nodes.len()];
-    let [quorum, operators, threshold, key_nodes] = sizes;
-    ensure!(
-        sizes == [new.operator_quorum, new.operators, new.key_threshold, new.key_nodes],
-        "{name} holds a network with {quorum} of {operators} operators and {threshold} of {key_nodes} key nodes, \
-         and committees cannot change but by `veilpay committee`",
-    );
-    let own_registrar = match (new.registrar, old.registrar) {
-        (Registrar::OnRequest, Some(account)) => Some((REGISTRAR_DIR.to_owned(), account)),
-        (Registrar::Account(account), Some(old)) if account == old => None,
-        (Registrar::None, None) => None,
-        _ => bail!("{name} holds a network with another registrar, or none, and that cannot change"),
-    };
-
-    let read = |file: &Path| {
-        let advice =
-            || format!("{name} holds a network that needs {}; restore it from its backup", file.display());
-        identity_file::read(file).with_context(advice)
-    };
-    if let Ledger::Bundled { nodes, .. } = new.ledger {
-        // A replica whose folder is lost gets its blocks from the others.
-        let has_folder = |index| dir.join(NodeId { role: Role::Ledger, index }.to_string()).exists();
-        ensure!((0..nodes).any(has_folder), "{}", on_another_ledger(dir, old));
-        read(&dir.join(FUNDER_FILE))?;
-    }
-    let members = (old.operators.iter().zip(0..).map(|(it, at)| (NodeId::operator(at), it.address)))
-        .chain(old.key_nodes.iter().zip(0..).map(|(it, at)| (NodeId::key(at), it.address)))
-        .chain(old.gateways.iter().zip(0..new.gateways).map(|(it, at)| (NodeId::gateway(at), it.address)));
-    for (folder, address) in members.map(|(id, address)| (id.to_string(), address)).chain(own_registrar) {
-        let file = dir.join(folder).join(IDENTITY_FILE);
-        ensure!(
-            read(&file)?.address() == address,
-            "{} is not the key of {address}, which the network needs; restore it from its backup",
-            file.display(),
-        );
-    }
-    Ok(())
-}
-
-pub(crate) fn on_another_ledger(dir: &Path, old: &Network) -> String {
-    format!(
-        "the network in {} was deployed on another ledger, {}; use that one, or a new folder",
-        dir.display(),
-        old.ledger,
-    )
 }
 
 fn keep_identity(dir: &Path, name: &str) -> Result<Identity> {

@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
+use alloy_primitives::{Address, Bytes, U256};
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use serde_json::json;
 use veilpay_chain::{Rpc, Sender, Tag, Tx};
 use veilpay_node::http;
 use veilpay_protocol::abi::Checkpoints::{carryCall, seedCall, sinceCall, uncarriedCall};
 use veilpay_protocol::abi::FoundingKeyGeneration::publicKeysCall;
-use veilpay_protocol::{BatchId, Founding, Network, Tier};
+use veilpay_protocol::{BatchId, Contracts, Founding, Network, Tier};
 
 use crate::deployment::create_contracts;
 
@@ -16,6 +18,33 @@ const OPERATOR_PATIENCE: Duration = Duration::from_secs(5);
 /// At about 5,000 gas each, these fit Ethereum's cap on a transaction.
 const BATCHES_PER_CALL: usize = 2_000;
 const CALLS_AT_ONCE: usize = 8;
+/// Where the height of the latest restore is, as in `Restores.sol`.
+const RESTORE_HEIGHT: (Address, U256) = (Address::new(*b"veilpay: nonce floor"), U256::ONE);
+
+/// The `network` as it was in the first release, if its ledger has been restored to before its upgrade.
+///
+/// Any other ledger that lacks the contracts may be behind, or have another upgrade, whose inputs a further one would
+/// count as zero.
+pub async fn undone_by_a_restore(rpc: &Rpc, network: &Network) -> Result<Option<Network>> {
+    let Contracts { executor, committees, change_delay_s, founding, .. } = network.contracts;
+    let Some(founding) = founding.filter(|_| !network.needs_upgrade()) else { return Ok(None) };
+    let has_code =
+        async |at| rpc.read_state("eth_getCode", json!(at), Tag::Head).await.map(|it: Bytes| !it.is_empty());
+    if has_code(committees).await? || !has_code(executor).await? {
+        return Ok(None);
+    }
+    let (holder, slot) = RESTORE_HEIGHT;
+    let restored_at: U256 = rpc.request("eth_getStorageAt", json!([holder, slot, Tag::Latest])).await?;
+    ensure!(
+        restored_at >= U256::from(founding.since),
+        "the ledger lacks the upgrade of block {0}, and no restore has given that block up. It is behind, or has \
+         another network file. If it is an old copy, restore it with a `--reached` above {0}",
+        founding.since,
+    );
+    let founding = Some(Founding { since: 0, seed: Default::default(), ..founding });
+    let contracts = Contracts { executor, change_delay_s, founding, ..Contracts::default() };
+    Ok(Some(Network { contracts, token: None, ..network.clone() }))
+}
 
 /// Fails unless the network can be upgraded now. It sends nothing, and gives the seats of operators that still run.
 ///

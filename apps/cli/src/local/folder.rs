@@ -32,6 +32,9 @@ pub struct Summary {
     pub network_file: PathBuf,
     /// The sample firm's contract.
     pub payroll: Option<Address>,
+    /// The folders of the members without which it has started.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub started_without: Vec<String>,
 }
 
 impl fmt::Display for Summary {
@@ -47,6 +50,13 @@ impl fmt::Display for Summary {
         if let Some(payroll) = self.payroll {
             let keys = self.network_file.with_file_name(sample::FOLDER);
             writeln!(f, "  sample firm   {payroll}, with keys and CSV files in {}", keys.display())?;
+        }
+        if !self.started_without.is_empty() {
+            let nodes = self.started_without.join(", ");
+            writeln!(
+                f,
+                "It started without {nodes}. Each has no identity.key, or says why in its node.log."
+            )?;
         }
         Ok(())
     }

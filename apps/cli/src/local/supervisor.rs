@@ -65,6 +65,7 @@ async fn serve(args: &UpArgs, net: &Localnet, output: Output) -> Result<()> {
         registrar: net.network().registrar_url.clone(),
         network_file: net.network_file(),
         payroll: sample.as_ref().map(|sample| sample.payroll),
+        started_without: net.absent().iter().map(ToString::to_string).collect(),
     };
     args.folder.publish(&summary)?;
     output.result(&summary)?;

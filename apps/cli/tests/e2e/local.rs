@@ -14,8 +14,8 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tokio::time::{sleep, timeout};
 use veilpay_chain::{Rpc, Tag};
-use veilpay_localnet::{NodeId, Options, Plan};
-use veilpay_node::{http, identity_file, network_file};
+use veilpay_localnet::{NodeId, Options, Plan, Role};
+use veilpay_node::{NodeConfig, http, identity_file, network_file};
 
 use crate::support::{
     command::{BINARY, build_library, command, processes_in, veilpay},
@@ -303,7 +303,11 @@ async fn up_keeps_settings_and_pace_that_it_is_not_told_to_change() {
 async fn up_starts_a_network_whose_first_replica_has_lost_its_folder() {
     let dir = tempfile::tempdir().unwrap();
     let (dir, _down) = (dir.path(), DownAtTheEnd(dir.path()));
-    fs::remove_dir_all(up_and_down(dir, "--ledger-nodes 3").await.join("ledger-00")).unwrap();
+    let net = up_and_down(dir, "--ledger-nodes 3").await;
+    fs::remove_dir_all(net.join("ledger-00")).unwrap();
+    fs::remove_file(net.join("ledger-secret.key")).unwrap();
+    veilpay(dir, "up").await.failed(1, "ledger-secret.key; restore it");
+    veilpay(dir, "keygen .veilpay/ledger-secret.key").await.succeeded();
     veilpay(dir, "up --block-ms 200").await.succeeded();
 }
 
@@ -313,6 +317,10 @@ async fn a_key_that_is_missing_or_wrong_stops_up_before_it_changes_anything() {
     let (dir, _down) = (dir.path(), DownAtTheEnd(dir.path()));
     let net = up_and_down(dir, "").await;
     let before = fs::read(net.join("network.toml")).unwrap();
+    // Each committee can do without one.
+    ["key-01", "operator-02"]
+        .iter()
+        .for_each(|it| fs::remove_file(net.join(it).join("identity.key")).unwrap());
     let members = ["key-02", "operator-03", "gateway-00", "registrar"].map(|it| format!("{it}/identity.key"));
     for name in members.iter().map(String::as_str).chain(["funder.key"]) {
         let (key, backup) = (net.join(name), dir.join("backup.key"));
@@ -326,7 +334,35 @@ async fn a_key_that_is_missing_or_wrong_stops_up_before_it_changes_anything() {
         assert_eq!(fs::read(net.join("network.toml")).unwrap(), before);
         fs::rename(&backup, &key).unwrap();
     }
-    veilpay(dir, "up --block-ms 200").await.succeeded();
+    let said = veilpay(dir, "up --block-ms 200").await.succeeded();
+    assert!(said.contains("started without operator-02, key-01"), "{said}");
+    veilpay(dir, "status").await.succeeded();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn up_needs_no_key_of_those_who_left_and_goes_on_without_a_member_that_does_not_get_ready() {
+    let dir = tempfile::tempdir().unwrap();
+    let (dir, _down) = (dir.path(), DownAtTheEnd(dir.path()));
+    let folder = dir.join(".veilpay");
+    let options = Options { binary: BINARY.into(), gateways: 1, ..Options::small() };
+    let mut plan = Plan::new(&folder, options).unwrap();
+    plan.is_lasting = true;
+    let [passing, newcomer] = [(); 2].map(|()| plan.add_newcomer(Role::Key).unwrap());
+    let net = plan.start().await.unwrap();
+    for pair in [(NodeId::key(3), passing), (passing, newcomer)] {
+        net.replace(&[pair]).await.unwrap();
+    }
+    net.stop().await;
+    drop(net);
+    fs::remove_file(folder.join("key-03/identity.key")).unwrap();
+    fs::remove_dir_all(folder.join(passing.to_string())).unwrap();
+    let (silent, file) = (TcpListener::bind("127.0.0.1:0").unwrap(), folder.join("key-00/node.toml"));
+    let ledger = Some(format!("http://{}", silent.local_addr().unwrap()));
+    NodeConfig { ledger, ..NodeConfig::read(&file).unwrap() }.write(&file).unwrap();
+
+    let summary = veilpay(dir, "up --block-ms 200 --json").await.json();
+    assert_eq!(summary["started_without"], serde_json::json!(["key-00"]));
+    veilpay(dir, "status").await.succeeded();
 }
 
 #[tokio::test(flavor = "multi_thread")]

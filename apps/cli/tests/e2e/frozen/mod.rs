@@ -244,6 +244,30 @@ async fn a_released_network_with_three_ledger_nodes_opens_whole_and_only_a_lost_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_network_that_is_restored_to_before_its_upgrade_is_upgraded_again() {
+    let thawed = Thawed::unpack("three-ledgers");
+    let (dir, folder) = (thawed.dir(), thawed.dir().join(".veilpay"));
+    let copied = Command::new("cp").args(["-r", ".veilpay/ledger-00/data", "copy"]).current_dir(dir).status();
+    assert!(copied.unwrap().success());
+    let lost = thawed.up("--block-ms 200 --pad-scale 0").await.network().contracts;
+    veilpay(dir, "down").await.succeeded();
+    let reached = lost.founding.unwrap().since + 1;
+    fs::read_dir(&folder).unwrap().for_each(|it| _ = fs::remove_dir_all(it.unwrap().path().join("data")));
+    let line = format!("ledger restore --from copy --data .veilpay/ledger-00/data --reached {reached}");
+    veilpay(dir, &line).await.succeeded();
+    let client = thawed.up("").await;
+    // A restore revokes the grants that some other figures need.
+    thawed.compare(&thawed.expected.reads[..2]).await;
+    assert_eq!(thawed.savings(&client).await, thawed.expected.apps.jar.sum);
+
+    let upgrade = async |file: &str| {
+        veilpay(dir, &format!("network upgrade --network .veilpay/{file} --out new.toml --key ed.key")).await
+    };
+    upgrade("network.toml").await.failed(3, "of this release already");
+    upgrade(&format!("network-{}.toml", lost.committees)).await.failed(4, "still run");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_released_network_opens_whole_after_all_33_seats_were_replaced() {
     let thawed = Thawed::unpack("one-ledger");
     let last = stores::old_final_block(&thawed.dir().join(".veilpay"));
