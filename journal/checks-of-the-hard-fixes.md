@@ -43,13 +43,20 @@ An independent review read the changes up to `1b916293`, but for four files. Wha
 
 It also showed four bugs to be only partly fixed.
 
+## Suspicions that were followed
+
+The relayer's was [a bug](bugs/payday-uses-up-relayed-calls.md). Two did not repeat, on four operators and one gateway. Their first cases were not kept, so neither is ruled out.
+
+| Suspicion | What was played, once each | Longest wait |
+|---|---|---|
+| After every operator was wiped, a checkpoint waited 250 s | All wiped after up to eight small pay runs: with four and with three coming back, after 2,900 blocks, and without a quota at the full pad. No members changed. | 21 s until a new run was paid and recorded. Ten go to asking peers, who are starting too, and the rest grows with the work that must be computed again. |
+| With 128 connections to a gateway, a read waited 120 s for a flood of 50 | 50 readers in a loop, and 50 callers that kept opening connections in three ways | 2.1 s |
+
 ## Suspicions that nobody has followed
 
 - `hire` with a name, for an employee who has none, says done and sets none. `terms` refuses a list that has leavers.
 - 25 of 320 model-labelled bad wordings raise no Check, nor does a past `Termination date`. Seven of 503 ordinary ones raise one.
 - `--keys-are-lost` says nothing if it may fetch nothing. `payslip --wallet` changes which key gets collected pay.
-- A sponsor gets 1,000 relayed calls a day, and 500 workers' spends can take 1,500.
-- After every operator was wiped, a checkpoint waited 250 s. With 128 connections to a gateway, a read waited 120 s for a flood of 50.
 - Key nodes' testimonies could be replayed. A replaced registrar stays ready. A reversal voids proposals, which the manual does not say.
 - A backup of 0.2.0 may pay what a lost block reversed.
 - In the SDK, `proveHandle` waits for a silent gateway, and `findGrants` is slow on small ranges. `LedgerNotFinalizing` would always fire on Ethereum.
