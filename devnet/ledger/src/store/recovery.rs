@@ -9,6 +9,7 @@
 //! | An older record is damaged | Finds that in the background, and reports it | Also fetches it again |
 
 use std::fs::{self, File, TryLockError};
+use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -103,6 +104,14 @@ fn answer_to(error: anyhow::Error, args: &Args) -> anyhow::Error {
             return set_log_aside(&args.data, &error).err().unwrap_or(MustReopen.into());
         }
         Some(StoreError::Corrupt(_)) => super::how_to_mend_the_log(args.is_alone()),
+        Some(StoreError::Io(io)) if matches!(io.kind(), ErrorKind::NotFound | ErrorKind::TimedOut) => {
+            let files = Segments::paths(&args.data.join(LOG_FILE)).unwrap_or_default();
+            let Some(link) = files.into_iter().rfind(|path| path.is_symlink()) else { return error };
+            return error.context(format!(
+                "it needs the blocks that its index lacks; see that the disk to which {} leads works",
+                link.display()
+            ));
+        }
         _ => return error,
     };
     anyhow!("{error:#}; {advice}").context(BadConfig)

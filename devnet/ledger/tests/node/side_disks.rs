@@ -40,6 +40,23 @@ async fn a_node_outlasts_an_archive_that_is_away_at_its_start_and_later_hangs() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_start_names_an_archive_that_has_its_newest_blocks_and_loses_nothing() {
+    let site = Site::new();
+    let (ledger, client) = site.start(20).await;
+    fill_a_segment(&client).await;
+    ledger.stop().await.unwrap();
+    let [first, archived, away] = ["ledger/blocks.log", "archived", "away"].map(|name| site.path(name));
+    fs::write(first.with_extension(format!("{:016}.log", first.metadata().unwrap().len())), "").unwrap();
+    fs::rename(&first, &away).and_then(|()| std::os::unix::fs::symlink(&archived, first)).unwrap();
+
+    let error = format!("{:#}", veilpay_ledger::start(in_segments(&site)).await.err().unwrap());
+    assert!(error.contains("blocks.log leads works"), "{error}");
+    fs::rename(&away, &archived).unwrap();
+    let (_ledger, client) = start(in_segments(&site)).await;
+    assert_eq!(client.counter("finalized").await, 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_replica_fetches_a_damaged_block_again() {
     let network = Network::new().await;
     let (client, log) = (&network.clients[0], network.site.path("0/blocks.log"));
