@@ -45,31 +45,36 @@ impl<'a> Witness<'a> {
         let mut has_served = false;
         loop {
             // Only a node that has begun to serve has accepted the chain. One that it meets later may yet make it halt.
-            if !has_served
+            // And this ledger must first have heard of the chain on which the node served before.
+            if self.testify().await
+                && !has_served
                 && self.ctx.is_serving()
                 && let Ok(mark) = restore_mark(self.rpc).await
             {
                 has_served = true;
                 self.note(mark);
             }
-            self.testify().await;
             sleep(EVERY).await;
         }
     }
 
-    /// Call it before halting too: a node may see that the ledger is old before the ledger does.
-    pub async fn testify(&mut self) {
+    /// Call it before halting too: a node may see that the ledger is old before the ledger does. Says whether the ledger
+    /// has heard it, or will not.
+    pub async fn testify(&mut self) -> bool {
         // The first call to a ledger that has just started only fetches a challenge.
         for _ in 0..2 {
             self.testimony.now_ms = now_ms();
             let signed = json!([self.testimony, self.ctx.identity.sign(self.testimony.hash())]);
             let answer = self.rpc.request(Testimony::METHOD, signed).await;
-            let Ok(Acknowledgement { counted, challenge }) = answer else { return };
+            let Ok(Acknowledgement { counted, challenge }) = answer else {
+                return matches!(answer, Err(RpcError::Missing | RpcError::Rejected(_)));
+            };
             self.testimony.challenge = challenge;
             if counted {
-                return;
+                return true;
             }
         }
+        false
     }
 
     fn note(&mut self, mark: u64) {

@@ -115,7 +115,7 @@ impl Testimonies {
             return Ok(None);
         }
         let (threshold, at) = (usize::from(threshold), Instant::now());
-        let has_given_this_chain_up = self.has_given_this_chain_up(node, &testimony)?;
+        let mut has_given_this_chain_up = self.has_given_this_chain_up(node, &testimony)?;
 
         let mut all = self.heard.lock();
         let heard = all.entry(testimony.committees).or_default();
@@ -123,6 +123,8 @@ impl Testimonies {
         if testimony.challenge != challenge {
             return Ok(Some(Acknowledgement { counted: false, challenge }));
         }
+        // One that had saved no final block can go on to serve this chain, before the others have called.
+        has_given_this_chain_up |= heard.get(&signer).is_some_and(|it| it.has_given_this_chain_up);
         let (time, next_challenge) = (Duration::from_millis(testimony.now_ms), B256::new(rand::random()));
         heard.insert(signer, Heard { time, at, has_given_this_chain_up, next_challenge });
 

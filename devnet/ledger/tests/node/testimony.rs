@@ -114,9 +114,10 @@ async fn only_more_key_nodes_than_may_be_bad_can_say_that_a_ledger_was_given_up(
         assert_eq!(testify(&client, 4 + key_node, has_left(own)).await, Some(false));
         assert_eq!(testify(&client, 0, has_left(own)).await, Some(true));
     }
+    tell_of(&client, &[0], own, 0, now_ms()).await;
     assert_runs(&client).await;
 
-    assert_halts(process, async || tell_of(&client, &[0, 1], own, 1, serving_since_ms).await).await;
+    assert_halts(process, async || tell_of(&client, &[1], own, 1, serving_since_ms).await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
