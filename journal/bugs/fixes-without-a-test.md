@@ -10,4 +10,6 @@
 
 **Fix.** [refused-advance-is-drawn](refused-advance-is-drawn.md) is held on a host that has that mishap, and [withdrawal-to-a-founding-contract](withdrawal-to-a-founding-contract.md) with a network file that names such a contract. Their entries name the tests.
 
-**Still open.** These later fixes have no test of the case that showed the bug: `recovery-before-the-release-is-not-renewed`, `earlier-deposit-is-taken-again`, `wallet-reader-stays-undeclared` and `hired-wallet-employer-loses-its-tokens`, and three changes to the pages' words.
+Four later fixes have their tests in `firms/former_keys.rs`, `e2e/clerks/wallets.rs` and `apps/web/test/multisig.test.ts`.
+
+**Still open.** No test shows three changes to the pages' words, such as those for a moved firm's gaps in a statement and in a year to date.

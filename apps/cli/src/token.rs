@@ -263,7 +263,7 @@ async fn move_money(
         holder.owner = holder.signer.clone();
     }
     let account = holder.account(&order.at).await?;
-    let Holder { token, owner, worker, .. } = holder;
+    let Holder { token, owner, worker, signer, .. } = holder;
     output.progress("Waiting for finality");
     // Whether or not the spend needs the pay, or the ledger would show a bound on its amount.
     if let Some(worker) = worker.filter(|_| movement != Movement::Wrap)
@@ -278,6 +278,9 @@ async fn move_money(
             return Err(of_token(Error::TooLittle { has }));
         }
         if pay != Some(Micros(0)) {
+            if owner.address() != signer.address() {
+                worker.declare_reader().await?;
+            }
             output.progress(format!("Collected {} of pay", worker.collect(owner.address()).await?));
         }
     }

@@ -190,14 +190,7 @@ pub async fn as_worker(page: Page, firm: String, request: String, hired_as: Opti
             });
             worker.name_spare(spare, holder).await.map(Answer::NameSpare)?
         }
-        Request::DeclareReader(()) => match worker.holder().await {
-            Ok(None) => worker.declare_key(Holder::Wallet).await.map(Answer::DeclareReader)?,
-            // The code of 0.2.0 cannot be asked, and must not keep anybody from reading.
-            Ok(Some(_)) | Err(Error::Refused(Contract::ContractErrors::UnknownFunction(_))) => {
-                Answer::DeclareReader(())
-            }
-            Err(error) => return Err(error.into()),
-        },
+        Request::DeclareReader(()) => worker.declare_reader().await.map(Answer::DeclareReader)?,
         Request::Recover { reader, are_lost, .. } => {
             Answer::Recover(worker.recover(visitor, reader, are_lost).await?)
         }

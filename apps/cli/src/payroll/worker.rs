@@ -124,6 +124,15 @@ impl WorkerArgs {
         self.naming_reader(self.open(firm, output).await?, output).await
     }
 
+    /// For a command that credits the reader.
+    async fn payee(&self, firm: &Firm<Native>, output: Output) -> Result<Worker<Native>> {
+        let worker = self.worker(firm, output).await?;
+        if self.reader(&worker).await? != self.at.party.identity()?.address() {
+            worker.declare_reader().await?;
+        }
+        Ok(worker)
+    }
+
     async fn open(&self, firm: &Firm<Native>, output: Output) -> Result<Worker<Native>> {
         let host = self.at.party.host().await?;
         name_employer(employer_of(firm).await?, output);
@@ -270,7 +279,7 @@ async fn draw(
             &Credit { drawn: None, when: None, headroom: worker.headroom().await? },
         );
     };
-    let (host, worker) = (who.at.party.host().await?, who.worker(firm, output).await?);
+    let (host, worker) = (who.at.party.host().await?, who.payee(firm, output).await?);
     output.progress(
         "The key nodes check that the amount fits, without seeing it. If you interrupt, run this again",
     );
@@ -292,7 +301,7 @@ async fn draw(
 pub async fn collect(mut who: WorkerArgs, output: Output) -> Result<()> {
     let firm = who.firm().await?.ok_or_else(needs_move)?;
     let collect = async {
-        let worker = who.worker(&firm, output).await?;
+        let worker = who.payee(&firm, output).await?;
         let collected = worker.collect(who.reader(&worker).await?).await?;
         let token = firm.summary().await?.token;
         output.result_at(employer_of(&firm).await?, &Collected { collected, token })

@@ -1,10 +1,10 @@
-//! Whether a key was used after a takeover under 0.2.0. That code noted neither in its state, so only logs tell.
+//! Uses of a former key that only logs show: any under 0.2.0, which noted none in its state, and an employer's.
 
 use alloy_primitives::{Address, B256};
 use alloy_sol_types::{SolEvent, sol};
 
 use super::Worker;
-use crate::{Error, Host, HostError, TxLog, abi::Contract, dead_ends::assetCall, firm::events};
+use crate::{Error, Firm, Host, HostError, TxLog, abi::Contract, dead_ends::assetCall, firm::events};
 
 sol! {
     event ConfidentialTransfer(address indexed from, address indexed to, bytes32 indexed amount);
@@ -13,16 +13,42 @@ sol! {
 }
 
 impl<H: Host> Worker<H> {
-    /// For a former key that the contracts take for idle. It is true too if the ledger has pruned the answer.
+    /// For a former key that the contracts take for idle. Pruned logs leave that to them, unless they saw no takeover.
     pub(super) async fn may_be_in_use(&self, token: Address, key: Address) -> Result<bool, Error> {
         let account = self.account;
-        if key != account || !self.firm.view(Contract::leftAtCall { account, key }).await?.is_zero() {
-            return Ok(false);
-        }
-        match self.has_acted_since_takeover(token).await {
-            Err(Error::Host(HostError::Pruned)) => Ok(true),
+        let left_at = self.firm.view(Contract::leftAtCall { account, key }).await?.saturating_to::<u64>();
+        let is_old = left_at == 0 && key == account;
+        let search = async {
+            match is_old {
+                true => self.has_acted_since_takeover(token).await,
+                false => {
+                    self.has_asked(token, key, (left_at + 1, self.firm.host.final_blocks().await?.1)).await
+                }
+            }
+        };
+        match search.await {
+            Err(Error::Host(HostError::Pruned)) => Ok(is_old),
             found => found,
         }
+    }
+
+    /// Whether a firm has credited `key` what it collected or drew, or anything as its employer.
+    async fn has_asked(&self, token: Address, key: Address, blocks: (u64, u64)) -> Result<bool, Error> {
+        let host = &self.firm.host;
+        let is_asked_for = async |_, it: TxLog| {
+            let from =
+                events::<ConfidentialTransfer>(token, [&it.log]).next().map(|it| it.from).unwrap_or_default();
+            if host.codes(&[from]).await?[0].is_empty() || !host.is_firm(from).await? {
+                return Ok(false);
+            }
+            let (logs, firm) =
+                (host.receipt(it.transaction_hash).await?, Firm { host: host.clone(), address: from });
+            Ok(events::<Contract::Collected>(from, &logs).any(|it| it.to == key)
+                || events::<Contract::AdvanceSettled>(from, &logs).any(|it| it.account == key)
+                || firm.summary().await?.officers.employer == key)
+        };
+        let credits = vec![Some(ConfidentialTransfer::SIGNATURE_HASH), None, Some(key.into_word())];
+        self.any_log(token, credits, blocks, is_asked_for).await
     }
 
     /// By a spend, a deposit, or asking any firm for money.
@@ -40,20 +66,11 @@ impl<H: Host> Worker<H> {
         let Some(takeover) = takeover.filter(|_| is_known) else { return Ok(true) };
 
         let (since, asset) = ((takeover + 1, last), firm.view_at(token, &[assetCall]).await?[0]);
-        let is_asked_for = async |_, it: TxLog| {
-            let logs = firm.host.receipt(it.transaction_hash).await?;
-            let Some(credit) = events::<ConfidentialTransfer>(token, [&it.log]).next() else {
-                return Ok(false);
-            };
-            Ok(events::<Contract::Collected>(credit.from, &logs).any(|it| it.to == key)
-                || events::<Contract::AdvanceSettled>(credit.from, &logs).next().is_some())
-        };
         let spends = vec![Some(SpendRequested::SIGNATURE_HASH), word];
         let deposits = vec![Some(Transfer::SIGNATURE_HASH), word, Some(token.into_word())];
-        let credits = vec![Some(ConfidentialTransfer::SIGNATURE_HASH), None, word];
         Ok(self.any_log(token, spends, since, async |_, _| Ok(true)).await?
             || self.any_log(asset, deposits, since, async |_, _| Ok(true)).await?
-            || self.any_log(token, credits, since, is_asked_for).await?)
+            || self.has_asked(token, key, since).await?)
     }
 
     /// Goes through these blocks from the newest, until a log `fits`. It asks for as many at once as the ledger allows.

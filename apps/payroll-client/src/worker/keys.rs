@@ -37,6 +37,20 @@ impl<H: Host> Worker<H> {
         self.declare(self.recipient().await?, holder).await
     }
 
+    /// For a reader that was derived for this worker's own wallet: says that it holds only that wallet's tokens, unless it
+    /// has said anything. Or they would be out of reach once the wallet has another signer.
+    pub async fn declare_reader(&self) -> Result<(), Error> {
+        if self.firm.summary().await?.token.is_zero() || self.record().await?.owner != self.account {
+            return Ok(());
+        }
+        match self.holder().await {
+            Ok(None) => self.declare_key(Holder::Wallet).await,
+            // The code of 0.2.0 cannot be asked, and must not keep anybody from reading.
+            Ok(Some(_)) | Err(Error::Refused(Refusal::UnknownFunction(_))) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
     /// If `key` is a former one or a wallet's signer, ends everyone else's right to its tokens, and gives true.
     pub async fn keep_tokens_of(&self, key: Address) -> Result<bool, Error> {
         let is_former = key != self.record().await?.owner && self.holder_of(key).await?.is_some();

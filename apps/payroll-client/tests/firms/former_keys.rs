@@ -4,7 +4,7 @@ use alloy_primitives::{Address, B256, Bytes, U256};
 use alloy_sol_types::{SolCall, sol};
 use futures::executor::block_on;
 use veilpay_payroll_client::{
-    Backing, Employer, Error, Founding, Host, Job, Plaintext, Worker, abi::Contract,
+    Backing, Employer, Error, Founding, Host, Job, Plaintext, Withdrawal, Worker, abi::Contract,
 };
 use veilpay_payroll_rules::Micros;
 
@@ -61,6 +61,24 @@ impl Desk {
         self.call(giver, token, wrapCall { key: B256::ZERO, to, amount: GIFT }).await;
     }
 
+    /// In the same token.
+    async fn other_firm(&self, boss: &'static str) -> Self {
+        let (founder, mut other) = (self.party(boss), self.clone());
+        let founding = Founding {
+            rates: RATES,
+            year: 2027,
+            reader: founder.reader(),
+            predecessor: None,
+            reference: "other".into(),
+            backing: Some(Backing { token: self.token.unwrap().1, payees: [self.address_of("payee"); 6] }),
+        };
+        (other.boss, other.address) =
+            (boss, Employer::create(founder, &founding, "Other").await.unwrap().firm().address());
+        other.top_up("boss").await;
+        other.deposit(dollars(5_000), "other").await;
+        other
+    }
+
     async fn use_anns_key(&self, how: Use) {
         let (ann, (_, token)) = (self.party("ann"), self.token.unwrap());
         match how {
@@ -73,19 +91,7 @@ impl Desk {
                 self.call("ann", token, unwrapCall { key, to: ann.sender(), amount: 0, proof }).await;
             }
             Use::OtherJob => {
-                let (boss, account) = (self.party("boss"), ann.sender());
-                let founding = Founding {
-                    rates: RATES,
-                    year: 2027,
-                    reader: boss.reader(),
-                    predecessor: None,
-                    reference: "other".into(),
-                    backing: Some(Backing { token, payees: [self.address_of("payee"); 6] }),
-                };
-                let mut other = self.clone();
-                other.address = Employer::create(boss, &founding, "Other").await.unwrap().firm().address();
-                other.top_up("boss").await;
-                other.deposit(dollars(5_000), "other").await;
+                let (other, account) = (self.other_firm("boss").await, ann.sender());
                 other
                     .must(Job::Hire { rows: rows([other.newcomer("ann", 1_000, None)]), takes_back: false })
                     .await;
@@ -223,5 +229,34 @@ fn a_wallets_tokens_go_to_no_reader_that_cannot_say_that_they_are_the_wallets() 
             matches!(office.check(&naming(absent)).await, Err(Error::OtherSignersReader(it)) if it == absent)
         );
         office.check(&naming(signer.reader())).await.unwrap();
+    })
+}
+
+#[test]
+fn a_key_that_withdraws_from_its_own_firm_after_a_takeover_keeps_that() {
+    block_on(async {
+        for code in [Code::Released, Code::Present] {
+            let desk = Desk::open(Setup { code, ..OLD }).await;
+            let (own, [ann, helper]) =
+                (desk.other_firm("ann").await, ["ann", "helper"].map(|it| desk.address_of(it)));
+            if code == Code::Released {
+                desk.lose_anns_key_under_0_2_0().await;
+            } else {
+                desk.worker(&desk.party("ann")).await.unwrap().name_spare(Some(helper), None).await.unwrap();
+                desk.fetch().await;
+            }
+            let amount = dollars(800).into();
+            own.must(Job::Withdraw(Withdrawal {
+                amount,
+                to: ann,
+                reference: "profit".into(),
+                replaces: None,
+            }))
+            .await;
+            if code == Code::Released {
+                desk.world.release(Code::Present);
+            }
+            assert_eq!((desk.fetch().await, desk.tokens_of("ann")), (vec![ann], amount), "{code:?}");
+        }
     })
 }

@@ -86,7 +86,7 @@ async fn spends_take_turns_with_any_clock_and_a_spare_key_gets_what_is_left() {
     desk.run("spare", "token withdraw 7 --reference gift").await.succeeded();
     gift("second").await.succeeded();
     desk.run("ann", "recovery set --without-tokens --payer boss").await.succeeded();
-    desk.run("spare", &fetch).await.succeeded();
+    assert!(desk.run("spare", &fetch).await.succeeded().contains("Nothing was fetched from"));
     assert_shows(&desk.tokens("ann").await, &[("/balance", "7.00")]);
 
     // The spare is lost in turn.

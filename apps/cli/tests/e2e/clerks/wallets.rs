@@ -3,7 +3,7 @@
 use alloy_primitives::Bytes;
 use veilpay_node::identity_file;
 use veilpay_payroll::{Keys, Native};
-use veilpay_payroll_client::{Employer, Firm, Host, Worker};
+use veilpay_payroll_client::{Employer, Firm, Holder, Host, Worker};
 use veilpay_protocol::Address;
 
 use super::Desk;
@@ -69,5 +69,6 @@ async fn each_wallet_has_its_own_tokens_and_those_that_0_2_0_mixed_stay_in_reach
     desk.run("cosigner", &format!("payslip --wallet {first}")).await.failed(4, "gets its pay");
     assert_eq!(worker.recipient().await.unwrap(), host.reader());
     desk.as_wallet(first, "collect").await.succeeded();
+    assert_eq!(worker.holder().await.unwrap(), Some(Holder::Wallet));
     assert_eq!(desk.balance_of(first, "").await, "600.00");
 }
