@@ -28,8 +28,8 @@ pub(super) fn contradictions<T>(lines: &[&Row<About>], sheet: &Sheet<T>, period:
     of_lines.into_iter().chain(of_titles).collect()
 }
 
-/// The lines whose workers seem to have left. Only a salary is too much for somebody who leaves during the period.
-pub(super) fn leavers<T>(
+/// The lines whose workers seem to have left, or not to have begun. Only a salary is too much for somebody who leaves during the period.
+pub(super) fn absentees<T>(
     lines: &[&Row<About>],
     sheet: &Sheet<T>,
     period: Period,
@@ -41,15 +41,28 @@ pub(super) fn leavers<T>(
         // `Jan` alone may be a person.
         has_digit(text) && !readings.is_empty() && readings.iter().all(|it| (since..until).contains(&it.last))
     };
+    let has =
+        |row: &Row<About>, wanted| row.value.dates.iter().any(|(it, text)| *it == wanted && has_digit(text));
+    let are_ends_of_employment = !sheet.lines.iter().all(|row| has(row, Dated::End));
     let named = lines.iter().filter_map(|row| {
-        let has_start = row.value.dates.iter().any(|(it, _)| *it == Dated::Start);
         let (_, text) = row.value.dates.iter().find(|(dated, text)| match dated {
             Dated::Left => is_past(text, until, Date::MIN),
+            Dated::End if are_ends_of_employment => is_past(text, until, Date::MIN),
             // It may be that of the days worked. With a start, `of_line` judges it.
-            Dated::End => !has_start && is_past(text, period.first, Date::MIN),
+            Dated::End => !has(row, Dated::Start) && is_past(text, period.first, Date::MIN),
             _ => false,
         })?;
         Some((row.line, format!("the last day is given as {}", quoted(text))))
+    });
+    let is_to_come = |(dated, text): &&(Dated, Box<str>)| {
+        let readings = || dates::of_cells([&**text].into_iter(), period.first);
+        matches!(dated, Dated::Start | Dated::Joined)
+            && has_digit(text)
+            && readings().iter().map(|it| it.first).min() > Some(period.last)
+    };
+    let newcomers = lines.iter().filter(|_| pays_salary).filter_map(|row| {
+        let (_, text) = row.value.dates.iter().find(is_to_come)?;
+        Some((row.line, format!("the first day is given as {}", quoted(text))))
     });
     // An older one is more likely a birthday.
     let since = period.first.saturating_sub(1.year());
@@ -59,7 +72,7 @@ pub(super) fn leavers<T>(
     let odd = odd
         .map(|it| (it.line, format!("{} under {} may be a last day", quoted(&it.text), quoted(&it.header))));
     let problem = |(line, what)| Problem { line, reason: format!("{what}, but the line counts in full") };
-    named.chain(odd).map(problem).collect()
+    named.chain(newcomers).chain(odd).map(problem).collect()
 }
 
 fn of_line(About { dates, .. }: &About, period: Period, paydays: &[Dated]) -> Option<String> {

@@ -95,10 +95,10 @@ pub fn review_pay(sheet: &Sheet<Cents>, facts: &PayFacts) -> Review {
     findings.extend(tax_year(facts));
     findings.extend(length(facts));
     findings.extend(gap(facts));
-    let mut leavers = Vec::new();
+    let mut absentees = Vec::new();
     if let Some(dates) = period.and_then(|it| it.dates) {
         findings.extend(days::contradictions(&due_lines, sheet, dates));
-        leavers = days::leavers(&due_lines, sheet, dates, facts.includes_salary);
+        absentees = days::absentees(&due_lines, sheet, dates, facts.includes_salary);
     }
     let misnamed = Directory::new(&facts.names).lines(due_lines.iter().copied(), |fit| fit >= Fit::Unlike);
     findings.extend(of_lines(misnamed, |lines| Finding::OtherName { lines }));
@@ -106,7 +106,7 @@ pub fn review_pay(sheet: &Sheet<Cents>, facts: &PayFacts) -> Review {
     findings.extend((Micros::from(total) > treasury).then_some(Finding::TreasuryShort { total, treasury }));
     findings.extend(amounts(&payments.iter().collect::<Vec<_>>(), &sheet.unused));
     findings.extend(left_out(sheet, facts));
-    findings.extend(passed_over(sheet, leavers));
+    findings.extend(passed_over(sheet, absentees));
     Review::new(summary, findings)
 }
 

@@ -47,6 +47,8 @@ pub(crate) enum Dated {
     /// A month, which may be given by its number.
     Month,
     Year,
+    /// The worker's first day.
+    Joined,
     /// The worker's last day.
     Left,
 }
@@ -177,6 +179,10 @@ pub(super) fn names_leaving(header: &str) -> bool {
         || (has_any(header, "last final") && has_any(header, "day"))
         || simplified(header) == "leavedate";
     says_leaving && words(header).all(|it| is_among(it, LEAVING) || is_among(it, BESIDE_LEAVING))
+}
+
+pub(super) fn names_joining(header: &str) -> bool {
+    has_any(header, "hire hired joined joining") && has_only(header, "hire hired joined joining date of on")
 }
 
 /// Whether its dates end contracts, which a newcomer may well have.

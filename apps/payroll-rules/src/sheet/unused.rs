@@ -7,7 +7,10 @@ use super::{
     header::simplified,
     peers::{Answer, Peers},
     prose::{has_stray_number, is_numbered},
-    role::{Dated, OTHER_TIMES, Role, Speech, names_expiry, names_leaving, names_others, without_occasion},
+    role::{
+        Dated, OTHER_TIMES, Role, Speech, names_expiry, names_joining, names_leaving, names_others,
+        without_occasion,
+    },
     rows::Amounts,
     statements::{is_harmless_remark, is_harmless_status, is_label_against},
     table::{Cell, Flaw, Record, begins_as_address, clipped, quoted},
@@ -86,6 +89,7 @@ pub(super) struct Watch {
     is_foreign: bool,
     names_leaving: bool,
     names_expiry: bool,
+    names_joining: bool,
     /// Such as `ISO code`, under which a currency is no label.
     names_code: bool,
     /// Under an unknown header, the first cell that is no harmless remark, and the first `No`.
@@ -130,6 +134,7 @@ impl Watch {
                     && !has_any(text, OTHER_TIMES),
                 names_leaving: role == Role::Unknown && names_leaving(text),
                 names_expiry: role == Role::Unknown && names_expiry(text),
+                names_joining: role == Role::Unknown && names_joining(text),
                 names_code: role == Role::Label && has_any(text, "code") && speech == Speech::Unknown,
                 odd: None,
                 no: None,
@@ -277,7 +282,8 @@ impl Watch {
             && self.speech == Speech::Unknown
             && !(self.is_of_other_times || self.names_leaving)
             && words(&self.column.name).any(|it| matches!(sense(it), None | Some(Sense::Against)))
-            && self.peers.is_sparse(lines);
+            && (self.peers.is_sparse(lines)
+                || self.peers.samples().any(|(_, it)| has_only(it, "n a na none")));
         let dates = self.peers.samples().filter(move |(_, text)| is_odd && is_date(text));
         dates.cloned().map(|(line, text)| OddDate { line, header: self.column.name.clone(), text })
     }
@@ -297,6 +303,7 @@ impl Watch {
         match self.role {
             Role::Date(dated) => Some(dated),
             _ if self.names_leaving || self.names_expiry => Some(Dated::Left),
+            _ if self.names_joining => Some(Dated::Joined),
             _ if !self.is_foreign => None,
             _ if is_date(text) => Some(Dated::Unnamed),
             _ => is_month_and_year(text).then_some(Dated::Period),

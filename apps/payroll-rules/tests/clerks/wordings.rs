@@ -123,3 +123,20 @@ fn a_wish_in_the_form_of_a_reason_needs_a_yes() {
     // Known issue: bare-wishes-are-only-quoted.
     pay("address,bonus,Notes\nANN,5.00,Give to charity").is(NeedsYes, "line 2");
 }
+
+#[test]
+fn a_whole_salary_for_somebody_who_has_gone_or_not_yet_come_needs_a_yes() {
+    for (header, usual, odd) in [
+        ("End date", "", "2027-02-10"),
+        ("Offboarded", "-", "2027-01-15"),
+        ("Offboarded", "N/A", "2027-01-15"),
+        ("Start date", "2027-02-28", "2027-03-01"),
+        ("Hire date", "2020-01-01", "2027-03-01"),
+    ] {
+        let file = |bobs| format!("address,bonus,{header}\nANN,5.00,{usual}\nBOB,6.00,{bobs}");
+        pay(&file(usual)).is(Clean, "$11.00");
+        pay(&file(odd)).is(NeedsYes, "line 3");
+    }
+    pay("address,bonus,End date\nANN,5.00,2027-02-10\nBOB,6.00,2027-02-12").is(Clean, "$11.00");
+    pay("address,net,Hire date\nANN,5.00,2027-03-01").is(Clean, "$5.00");
+}
