@@ -210,6 +210,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             if at.wallet.is_none()
                 && let Some((firm, _)) = at.firm(host.clone()).await?
                 && let officers = firm.summary().await?.officers
+                && officers.employer != host.actor()
                 && host.reader_for(officers.employer) == officers.reader
             {
                 output.warn(format!(

@@ -192,6 +192,9 @@ test("a worker's reader of 0.2.0 is declared at its next visit, and replaced wit
   expect(await act(page, 'Pay to collect', 'Collect my pay')).toBe('$650.00 collected.')
   const [, declared] = (await read(clerk.firm, 'keysOf', safe)) as [Address, Address[]]
   expect(declared).toContain(reader.address)
+  const more = card(page, "More, with your wallet's new key")
+  await press(more, 'Show balance')
+  await see(more, '$300.00')
   await press(page, 'Replace that key')
   await page.getByText('others may have it').waitFor({ state: 'detached' })
   // With the $300.00 that its own firm has.

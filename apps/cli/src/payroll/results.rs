@@ -136,12 +136,17 @@ impl fmt::Display for Credit {
 pub struct Collected {
     pub collected: Micros,
     pub token: Address,
+    /// A contract wallet, with its firm.
+    #[serde(skip)]
+    pub wallet: Option<(Address, Address)>,
 }
 
 impl fmt::Display for Collected {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { collected, token } = self;
-        write!(f, "Collected {collected}. `veilpay token balance --token {token}` shows all that you hold.")
+        let Self { collected, token, wallet } = self;
+        let options =
+            wallet.map_or(format!("--token {token}"), |(it, firm)| format!("--payroll {firm} --wallet {it}"));
+        write!(f, "Collected {collected}. `veilpay token balance {options}` shows all that you hold.")
     }
 }
 

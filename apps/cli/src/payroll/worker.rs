@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use veilpay_payroll::{Cents, Micros, Native, When};
-use veilpay_payroll_client::{Error, Firm, Holder, WholeYear, Worker};
+use veilpay_payroll_client::{
+    Error, Firm, Holder, WholeYear, Worker, abi::Contract::ContractErrors as Refusal,
+};
 use veilpay_protocol::{Address, Handle};
 
 use super::{
@@ -96,13 +98,22 @@ impl WorkerArgs {
         Ok(firm)
     }
 
-    /// A contract wallet has no key to read with. Its signer's own does, unless the page has named one that follows from it.
+    /// A contract wallet has no key to read with. Its signer's own does, unless a page has named a derived one.
     async fn reader(&self, worker: &Worker<Native>) -> Result<Address> {
         let (host, record) = (self.at.party.host().await?, worker.record().await?);
         let own = self.at.party.identity()?.address();
-        let is_derived =
-            host.actor() != own && record.owner == host.actor() && host.readers().contains(&record.reader);
-        Ok(if is_derived { record.reader } else { own })
+        if host.actor() == own || record.owner != host.actor() || record.reader == record.owner {
+            return Ok(own);
+        }
+        if host.readers().contains(&record.reader) {
+            return Ok(record.reader);
+        }
+        // Tokens that are the wallet's must not become a signer's.
+        match worker.holder().await {
+            Ok(Some(Holder::Wallet)) => Ok(host.reader()),
+            Ok(_) | Err(Error::Refused(Refusal::UnknownFunction(_))) => Ok(own),
+            Err(error) => Err(error.into()),
+        }
     }
 
     /// For a command that only shows something, and so must not take the pay from another signer of the wallet.
@@ -304,7 +315,9 @@ pub async fn collect(mut who: WorkerArgs, output: Output) -> Result<()> {
         let worker = who.payee(&firm, output).await?;
         let collected = worker.collect(who.reader(&worker).await?).await?;
         let token = firm.summary().await?.token;
-        output.result_at(employer_of(&firm).await?, &Collected { collected, token })
+        let actor = who.at.party.host().await?.actor();
+        let wallet = (actor != who.at.party.identity()?.address()).then_some((actor, firm.address()));
+        output.result_at(employer_of(&firm).await?, &Collected { collected, token, wallet })
     };
     who.at.party.conclude(collect.await)
 }
@@ -349,7 +362,11 @@ pub async fn recovery(mut command: RecoveryCommand, output: Output) -> Result<()
             RecoveryCommand::Use { lost, keys_are_lost, .. } => {
                 let actor = who.at.party.host().await?.actor();
                 let worker = Worker::open(firm.clone(), lost).await?;
-                let left = worker.recover(actor, who.reader(&worker).await?, keys_are_lost).await?;
+                let reader = who.reader(&worker).await?;
+                let left = worker.recover(actor, reader, keys_are_lost).await?;
+                if reader != who.at.party.identity()?.address() {
+                    worker.declare_reader().await?;
+                }
                 let mut done = format!(
                     "{actor} now acts for {lost}. Name a new recovery address, with `veilpay recovery set`."
                 );

@@ -82,6 +82,17 @@ impl AtToken {
                  them all. `veilpay payroll consent` and `officers` give an employer's wallet a key of its own"
             )));
         }
+        // Neither key's balance would be the wallet's, and a reference would count under each.
+        if key == earlier
+            && key != present
+            && !self.shared_key
+            && token.has_credited(present).await.map_err(of_token)?
+        {
+            return Err(Exit::Refused.because(format!(
+                "this firm still pays that wallet's earlier key, {key}, and {present} holds its other tokens. Replace the \
+                 earlier one on this firm's page. Until then --shared-key uses it, and --token without --payroll the other"
+            )));
+        }
         let worker = worker.filter(|_| paid_to == Some(key));
         let owner = host.key_of(key).cloned().map_err(|_| {
             let step =

@@ -60,23 +60,29 @@ export function PurseCard({ session, keys, ...token }: Props) {
 
 type EarlierProps = Pick<Props, 'session' | 'address'> & { readers: Readers; inUse: Address }
 
-/** What is left with the key that 0.2.0 derived, if another one is `inUse`. */
-export function EarlierPurseCard({ session, readers: { earlier }, inUse, ...given }: EarlierProps) {
+/** What is with the wallet's other reader, if firms differ in whether they name that of 0.2.0. */
+export function EarlierPurseCard({ session, readers, inUse, ...given }: EarlierProps) {
   const address = given.address ?? session.network.token
-  const sender = useMemo(() => new Sender(session, earlier), [earlier])
+  const usesEarlier = isAddressEqual(readers.earlier.address, inUse)
+  const other = usesEarlier ? readers.present : readers.earlier
+  const sender = useMemo(() => new Sender(session, other), [other])
   const holds = useLoad(
     async () =>
       address &&
-      !isAddressEqual(earlier.address, inUse) &&
-      asAnyone(session)('holds', [address, earlier.address]),
+      !isAddressEqual(other.address, inUse) &&
+      asAnyone(session)('holds', [address, other.address]),
     [inUse],
   )
   if (!holds.result) return <Failure error={holds.error} />
   return (
     <TokenCard
-      title="Earlier money of all wallets with your signer"
+      title={
+        usesEarlier
+          ? "More, with your wallet's new key"
+          : 'Earlier money of all wallets with your signer'
+      }
       visitor={session}
-      holder={visitAs(session, earlier)}
+      holder={visitAs(session, other)}
       payer={sender}
       address={address}
     />

@@ -1,12 +1,14 @@
 //! One key that signs for several contract wallets.
 
 use alloy_primitives::Bytes;
+use alloy_sol_types::SolCall;
+use veilpay_chain::{Sender, Tx};
 use veilpay_node::identity_file;
 use veilpay_payroll::{Keys, Native};
 use veilpay_payroll_client::{Employer, Firm, Holder, Host, Worker};
 use veilpay_protocol::Address;
 
-use super::Desk;
+use super::{Desk, lost_signers::recoverCall};
 use crate::support::{command::Ran, network::PATIENCE};
 
 impl Desk {
@@ -71,4 +73,15 @@ async fn each_wallet_has_its_own_tokens_and_those_that_0_2_0_mixed_stay_in_reach
     desk.as_wallet(first, "collect").await.succeeded();
     assert_eq!(worker.holder().await.unwrap(), Some(Holder::Wallet));
     assert_eq!(desk.balance_of(first, "").await, "600.00");
+
+    // They follow that wallet to its next signer's reader, and stay the wallet's.
+    let guardian = identity_file::read(&desk.dir().join("boss")).unwrap().into();
+    let call = Tx::raw(first, recoverCall { owner: desk.party("cosigner") }.abi_encode());
+    Sender::new(desk.net.watcher(), guardian).send(call).await.unwrap().finalized().await.unwrap();
+    desk.run("cosigner", &format!("recovery use {first} --wallet {first} --payer boss")).await.succeeded();
+    assert_eq!(worker.holder().await.unwrap(), Some(Holder::Wallet));
+    assert_eq!(
+        desk.run("cosigner", &format!("token balance --wallet {first}")).await.json()["balance"],
+        "600.00"
+    );
 }
