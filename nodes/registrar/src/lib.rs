@@ -16,7 +16,6 @@ use axum::{
     http::{Method, StatusCode, header::CONTENT_TYPE},
     routing::post,
 };
-use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 use tokio::{sync::OnceCell, time::sleep};
 use tower_http::cors::{Any, CorsLayer};
@@ -88,10 +87,11 @@ pub async fn run(ctx: Context) -> Result<()> {
         registrar.quotas.get_or_init(async || quotas).await;
         let sender = Sender::new(&watcher, ctx.identity.clone());
         registrar.sender.get_or_init(async || sender).await;
+        ctx.note_update(true);
         ctx.set_serving(true);
         tokio::select! {
             reason = watcher.halted() => Err(ctx.halt(reason).into()),
-            Some(never) = OptionFuture::from(contract.map(|it| follow_key(&ctx, &rpc, it))) => match never {},
+            never = follow_ledger(&ctx, &rpc, contract) => match never {},
         }
     };
     let router = Router::new()
@@ -105,11 +105,19 @@ pub async fn run(ctx: Context) -> Result<()> {
     }
 }
 
-/// A key that is not named is no mistake in the configuration: the key nodes may name it next, or again after a restore.
-async fn follow_key(ctx: &Context, rpc: &Rpc, contract: Address) -> Infallible {
+/// Keeps it ready while blocks come, and while any `contract` names its key. One that is not named is no mistake in the
+/// configuration: the key nodes may name it next, or again after a restore.
+async fn follow_ledger(ctx: &Context, rpc: &Rpc, contract: Option<Address>) -> Infallible {
+    let mut highest = 0;
     loop {
         sleep(LEDGER_RETRY).await;
-        if let Ok(key) = rpc.call(contract, &registrarKeyCall {}, Tag::Head).await {
+        if let Ok(head) = rpc.header(Tag::Head).await {
+            ctx.note_update(head.number > highest);
+            highest = highest.max(head.number);
+        }
+        if let Some(contract) = contract
+            && let Ok(key) = rpc.call(contract, &registrarKeyCall {}, Tag::Head).await
+        {
             note_key(ctx, Some(key));
         }
     }

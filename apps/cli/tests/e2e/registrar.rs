@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use veilpay_chain::{Sender, Tag};
 use veilpay_client::{Bucket, HandleStage, Quotas};
 use veilpay_localnet::{NodeId, Options, Pad, PadMode, Registrar};
-use veilpay_node::identity_file;
+use veilpay_node::{http, identity_file};
 use veilpay_protocol::{Address, BatchId, Operation, Tier, abi::Executor};
 
 use crate::{
@@ -74,6 +74,17 @@ async fn a_key_that_can_never_be_the_registrars_ends_it_with_code_3() {
     fs::write(net.plan().dir().join("wrong.toml"), config).unwrap();
     let ended = tokio::time::timeout(PATIENCE, veilpay(net.plan().dir(), "registrar --config wrong.toml"));
     ended.await.unwrap().failed(3, "is not this network's registrar");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_registrar_is_ready_only_while_its_ledger_makes_blocks() {
+    let net = TestNet::start(Options { registrar: Registrar::OnRequest, ..Options::small() }).await;
+    let url = format!("{}/readyz", net.network().registrar_url.as_ref().unwrap());
+    let is_ready = async || http::client().get(&url).send().await.unwrap().status().is_success();
+    net.pause(NodeId::LEDGER).unwrap();
+    eventually("it is not ready", async || (!is_ready().await).then_some(())).await;
+    net.resume(NodeId::LEDGER).unwrap();
+    eventually("it is ready again", async || is_ready().await.then_some(())).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
