@@ -9,7 +9,7 @@
 
 **Fix.** On another machine the folder now [needs its operator's word](old-folder-starts-silently.md). On any machine, key nodes sign which restore they have gone on with, and more of them than may be bad halt it ([the decision](../restores.md#an-old-folder)).
 
-**Limits.** It heeds only a network that the first account of `--fund` deployed, and only key nodes that sit in its own chain. On its own machine it runs until they call, which is what is left of `old-folder-starts-silently`.
+**Limits.** The folder's chain must have stood still at the restore, or when the key nodes joined that. One that was only cut off [runs on](old-folder-starts-silently.md). It heeds only a network that the first account of `--fund` deployed, and only key nodes that sit in its own chain. On its own machine it runs until they call, which is what is left of `old-folder-starts-silently`.
 
 **Cost.** A key node signs one more call a second.
 

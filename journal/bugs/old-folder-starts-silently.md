@@ -21,3 +21,6 @@ All that they can read is the same as after a power cut, from which they must st
 **Test.** `a_lone_node_refuses_an_old_copy_of_its_folder_until_that_is_restored`, `up_and_down_say_what_is_true_of_a_network_that_is_dead_paused_or_an_old_copy`, the ledger's `certificates.rs`, and `any_one_node_stops_a_ledger_on_an_old_copy_of_its_folder_even_after_its_own_restart`.
 For a move: `a_folder_that_last_ran_elsewhere_starts_only_on_its_operators_word_for_that_folder_and_place`, `a_network_that_has_moved_starts_only_if_its_owner_vouches_for_the_ledger`, and under the checker `an_old_disk_on_another_machine_costs_a_lone_ledger_only_time`.
 Expected to fail, since no other node runs in it: `a_lone_node_refuses_an_old_copy_of_its_whole_machine`.
+
+**Also open:** a ledger that was only cut off, and kept sealing while it was restored elsewhere, goes on when it is back. All that it can hear is the same as after [a trial](trial-restore-halts-a-lone-ledger.md), which must not halt it.
+Expected to fail: `key_nodes_halt_a_ledger_that_was_only_cut_off_while_it_was_restored_elsewhere`.

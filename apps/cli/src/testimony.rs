@@ -10,10 +10,10 @@ use alloy_primitives::{B256, U256};
 use serde_json::json;
 use tokio::{task::spawn_blocking, time::sleep};
 use veilpay_chain::{Rpc, RpcError, Tag};
-use veilpay_ledger::{Acknowledgement, RESTORE_MARK_SLOT, Testimony};
+use veilpay_ledger::{Acknowledgement, RESTORE_MARK_SLOT, RESTORE_TIME_SLOT, Testimony};
 use veilpay_node::{Context, whole_file};
 
-/// In the data folder. It has the mark of the chain on which the node last served, and since when.
+/// In the data folder. It has the mark of the chain on which the node last served, the time of its restore, and since when.
 const MARK_FILE: &str = "restore-mark";
 const EVERY: Duration = Duration::from_secs(1);
 
@@ -27,12 +27,13 @@ pub struct Witness<'a> {
 impl<'a> Witness<'a> {
     pub fn open(ctx: &'a Context, rpc: &'a Rpc) -> Self {
         let (kept, contracts) = (fs::read(ctx.data_dir.join(MARK_FILE)), ctx.network.contracts);
-        let (restore_mark, serving_since_ms) =
+        let (restore_mark, restored_at_ms, serving_since_ms) =
             serde_json::from_slice(&kept.unwrap_or_default()).unwrap_or_default();
         let testimony = Testimony {
             committees: contracts.committees,
             deployed_at: contracts.founding.map_or(ctx.network.deployed_at, |founding| founding.since),
             restore_mark,
+            restored_at_ms,
             serving_since_ms,
             now_ms: 0,
             challenge: B256::ZERO,
@@ -49,10 +50,11 @@ impl<'a> Witness<'a> {
             if self.testify().await
                 && !has_served
                 && self.ctx.is_serving()
-                && let Ok(mark) = restore_mark(self.rpc).await
+                && let Ok(mark) = read(self.rpc, RESTORE_MARK_SLOT.1).await
+                && let Ok(restored_at_ms) = read(self.rpc, RESTORE_TIME_SLOT).await
             {
                 has_served = true;
-                self.note(mark);
+                self.note(mark, restored_at_ms);
             }
             sleep(EVERY).await;
         }
@@ -77,12 +79,12 @@ impl<'a> Witness<'a> {
         false
     }
 
-    fn note(&mut self, mark: u64) {
-        let Testimony { restore_mark, serving_since_ms, .. } = &mut self.testimony;
+    fn note(&mut self, mark: u64, time_ms: u64) {
+        let Testimony { restore_mark, restored_at_ms, serving_since_ms, .. } = &mut self.testimony;
         if mark != *restore_mark || *serving_since_ms == 0 {
-            (*restore_mark, *serving_since_ms) = (mark, now_ms());
+            (*restore_mark, *restored_at_ms, *serving_since_ms) = (mark, time_ms, now_ms());
             let (file, note) =
-                (self.ctx.data_dir.join(MARK_FILE), json!([mark, serving_since_ms]).to_string());
+                (self.ctx.data_dir.join(MARK_FILE), json!([mark, time_ms, serving_since_ms]).to_string());
             // Others report a disk that fails.
             spawn_blocking(move || whole_file::replace(&file, whole_file::PUBLIC, note.as_bytes()));
         }
@@ -93,7 +95,7 @@ fn now_ms() -> u64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_millis().try_into().unwrap_or(u64::MAX)
 }
 
-async fn restore_mark(rpc: &Rpc) -> Result<u64, RpcError> {
-    let (holder, slot) = RESTORE_MARK_SLOT;
+async fn read(rpc: &Rpc, slot: U256) -> Result<u64, RpcError> {
+    let holder = RESTORE_MARK_SLOT.0;
     Ok(rpc.request::<U256>("eth_getStorageAt", json!([holder, slot, Tag::Latest])).await?.saturating_to())
 }

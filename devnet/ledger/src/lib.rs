@@ -50,7 +50,7 @@ pub use launch::{Ledger, run, run_until, runtime, start};
 pub use limits::{BASE_FEE_WEI, BLOCK_GAS, MAX_TRANSACTION_GAS};
 pub use producer::{Fate, Reorg};
 pub use restore::lost_code::CommitteesCode;
-pub use restore::nonce_floor::SLOT as RESTORE_MARK_SLOT;
+pub use restore::nonce_floor::{SLOT as RESTORE_MARK_SLOT, TIME_SLOT as RESTORE_TIME_SLOT};
 pub use restore::{RestoreArgs, Restored, restore};
 pub use store::is_out_of_room;
 pub use testimony::{Acknowledgement, Testimony};

@@ -32,6 +32,8 @@ const SEATED_EVENT: &str = "Seated(uint8,uint32,uint8,address[])";
 const DEPLOYMENT_BLOCKS: u64 = 1_000;
 /// A busy ledger may miss its turns for less than this.
 const SHORTEST_STANDSTILL: Duration = Duration::from_secs(30);
+/// A testimony that was held up for longer tells of a time that is past.
+const CHALLENGE_LASTS_S: u64 = 30;
 
 /// What a key node signs, once a second.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -43,6 +45,8 @@ pub struct Testimony {
     pub deployed_at: u64,
     /// Of the chain on which it last served.
     pub restore_mark: u64,
+    /// The Unix time of that chain's restore, by that chain.
+    pub restored_at_ms: u64,
     /// When it first served on that chain, or else zero.
     pub serving_since_ms: u64,
     /// Both are Unix times by its own clock.
@@ -57,8 +61,17 @@ impl Testimony {
     pub const METHOD: &str = "ledger_testify";
 
     pub fn hash(&self) -> B256 {
-        let Self { committees, deployed_at, restore_mark, serving_since_ms, now_ms, challenge } = *self;
-        let said = (committees, deployed_at, restore_mark, serving_since_ms, now_ms, challenge);
+        let Self {
+            committees,
+            deployed_at,
+            restore_mark,
+            restored_at_ms,
+            serving_since_ms,
+            now_ms,
+            challenge,
+        } = *self;
+        let said =
+            (committees, deployed_at, restore_mark, restored_at_ms, serving_since_ms, now_ms, challenge);
         keccak256((keccak256(Self::METHOD), said).abi_encode())
     }
 }
@@ -77,13 +90,14 @@ struct Heard {
     time: Duration,
     at: Instant,
     has_given_this_chain_up: bool,
-    next_challenge: B256,
+    next_seed: B256,
 }
 
 pub struct Testimonies {
     owner: Address,
     shortest_standstill: Duration,
-    first_challenge: B256,
+    first_seed: B256,
+    started: Instant,
     /// By the committees' contract and the key node. It has only the owner's networks.
     heard: Mutex<HashMap<Address, HashMap<Address, Heard>>>,
 }
@@ -94,7 +108,8 @@ impl Testimonies {
         Self {
             owner,
             shortest_standstill,
-            first_challenge: B256::new(rand::random()),
+            first_seed: B256::new(rand::random()),
+            started: Instant::now(),
             heard: Mutex::default(),
         }
     }
@@ -119,14 +134,14 @@ impl Testimonies {
 
         let mut all = self.heard.lock();
         let heard = all.entry(testimony.committees).or_default();
-        let challenge = heard.get(&signer).map_or(self.first_challenge, |it| it.next_challenge);
+        let challenge = self.challenge(heard.get(&signer).map_or(self.first_seed, |it| it.next_seed));
         if testimony.challenge != challenge {
             return Ok(Some(Acknowledgement { counted: false, challenge }));
         }
         // One that had saved no final block can go on to serve this chain, before the others have called.
         has_given_this_chain_up |= heard.get(&signer).is_some_and(|it| it.has_given_this_chain_up);
-        let (time, next_challenge) = (Duration::from_millis(testimony.now_ms), B256::new(rand::random()));
-        heard.insert(signer, Heard { time, at, has_given_this_chain_up, next_challenge });
+        let (time, next_seed) = (Duration::from_millis(testimony.now_ms), B256::new(rand::random()));
+        heard.insert(signer, Heard { time, at, has_given_this_chain_up, next_seed });
 
         let sitting = || members.iter().filter_map(|member| heard.get(member));
         if sitting().filter(|it| it.has_given_this_chain_up).count() + threshold > members.len() {
@@ -137,11 +152,15 @@ impl Testimonies {
         if let Some(&latest) = times.get(threshold.saturating_sub(1)) {
             node.inbox.limit_time(latest);
         }
-        Ok(Some(Acknowledgement { counted: true, challenge: next_challenge }))
+        Ok(Some(Acknowledgement { counted: true, challenge: self.challenge(next_seed) }))
     }
 
-    /// Whether the key node went over to another chain while this one stood still. Marks cannot tell: one that it
-    /// joined while this chain ran was only a trial, and one from before this chain's restore has itself been given up.
+    fn challenge(&self, seed: B256) -> B256 {
+        keccak256((seed, self.started.elapsed().as_secs() / CHALLENGE_LASTS_S).abi_encode())
+    }
+
+    /// Whether the key node's chain was restored, or joined by it, while this one stood still. Marks cannot tell: any
+    /// other was only a trial, and one from before this chain's restore has itself been given up.
     fn has_given_this_chain_up(&self, node: &Node, testimony: &Testimony) -> Result<bool, StoreError> {
         if testimony.serving_since_ms == 0 || testimony.restore_mark == node.restore_mark()? {
             return Ok(false);
@@ -149,10 +168,16 @@ impl Testimonies {
         // Only the span is taken from its clock, which may differ from this machine's.
         let ago = Duration::from_millis(testimony.now_ms.saturating_sub(testimony.serving_since_ms));
         let (view, now) = (node.chain.view(), UNIX_EPOCH.elapsed().unwrap_or_default());
-        let since = now.saturating_sub(ago);
-        Ok(since > Duration::from_millis(State::latest(&view).restored_at_ms()?)
-            && (node.certifier.was_idle_at(since.as_secs())
-                || pause_at(&view, since.as_secs(), now.as_secs())? > self.shortest_standstill))
+        let own_restore = Duration::from_millis(State::latest(&view).restored_at_ms()?);
+        for time in [now.saturating_sub(ago), Duration::from_millis(testimony.restored_at_ms)] {
+            if time > own_restore
+                && (node.certifier.was_idle_at(time.as_secs())
+                    || pause_at(&view, time.as_secs(), now.as_secs())? > self.shortest_standstill)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 

@@ -90,9 +90,9 @@ impl Certifier {
         for Certificate { claim, .. } in own {
             let Some(newest) = claim.landmarks.last() else { continue };
             if claim.restoreMark != mark {
-                // A restore gives blocks up on purpose. One that ran beside this chain was only a trial, and one that
+                // A restore gives blocks up on purpose. One that began beside this chain was only a trial, and one that
                 // was made before this chain's own has been given up.
-                if claim.restoredAtMs > restored_at_ms && self.was_idle_at(newest.timestamp) {
+                if claim.restoredAtMs > restored_at_ms && self.was_idle_at(claim.restoredAtMs / 1_000) {
                     self.halt_for_a_restore("a node");
                 }
             } else if kinship(view, starts.as_deref().unwrap_or_default(), &claim.landmarks)?

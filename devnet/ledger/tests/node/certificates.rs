@@ -150,6 +150,21 @@ async fn a_restore_that_was_only_tried_stops_neither_its_source_nor_a_later_rest
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_trial_that_outlasts_a_restart_of_its_source_does_not_stop_that() {
+    let site = Site::new();
+    let (ledger, source) = site.start(20).await;
+    certify(&source, Wallet(0), &Bytes::new()).await;
+    restore(&site, "ledger", "trial").unwrap();
+    let (_trial, trial) = start(site.args("trial", 20)).await;
+    let_time_pass().await;
+    certify(&source, Wallet(0), &Bytes::new()).await;
+    ledger.stop().await.unwrap();
+    let kept = certify(&trial, Wallet(0), &Bytes::new()).await;
+    let (_ledger, source) = site.start(20).await;
+    certify(&source, Wallet(0), &kept).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_certificate_stops_a_given_up_restore_of_a_restore_until_its_operator_objects() {
     let site = Site::new();
     let (ledger, client) = site.start(20).await;

@@ -48,6 +48,7 @@ async fn found_network(client: &Client, deployer: u8) -> Testimony {
         committees,
         deployed_at,
         restore_mark: 0,
+        restored_at_ms: 0,
         serving_since_ms: 0,
         now_ms: now_ms(),
         challenge: B256::ZERO,
@@ -172,7 +173,25 @@ async fn key_nodes_halt_a_given_up_chain_that_has_run_and_restarted_since() {
     std::fs::remove_file(site.path("ledger/clock")).and_then(|()| std::fs::write(&flag, "")).unwrap();
     drop(run().await);
     let process = run().await;
-    assert_halts(process, async || tell_of(&client, &[0, 1], honest, 1, now_ms() - 3_600_000).await).await;
+    // The restore was made meanwhile, and they have only just joined it.
+    let day = 86_400_000;
+    let_time_pass().await;
+    let of_the_restore = Testimony { restored_at_ms: now_ms() + day / 2, ..honest };
+    assert_halts(process, async || tell_of(&client, &[0, 1], of_the_restore, 1, now_ms()).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it goes on")] // Known issue: old-folder-starts-silently
+async fn key_nodes_halt_a_ledger_that_was_only_cut_off_while_it_was_restored_elsewhere() {
+    let (site, listen) = (Site::new(), free_addr());
+    let (mut process, client) =
+        (site.spawn_with(limitable(), "ledger", listen, &owned()), Client::new(listen));
+    client.ready().await;
+    let honest = found_network(&client, OWNER).await;
+    let_time_pass().await;
+    tell_of(&client, &[0, 1, 2, 3], Testimony { restored_at_ms: now_ms(), ..honest }, 1, now_ms()).await;
+    let_time_pass().await;
+    assert!(process.0.try_wait().unwrap().is_some(), "it goes on");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -185,7 +204,12 @@ async fn a_testimony_counts_once_and_only_for_the_start_that_asked_for_it() {
     let first = Testimony { challenge: answer(honest).await.challenge, ..honest };
     let Acknowledgement { counted, challenge } = answer(first).await;
     assert!(counted && !answer(first).await.counted);
-    assert!(answer(Testimony { challenge, ..honest }).await.counted);
+    let Acknowledgement { counted, challenge } = answer(Testimony { challenge, ..honest }).await;
+    tokio::time::sleep(std::time::Duration::from_secs(30)).await;
+    assert!(
+        counted && !answer(Testimony { challenge, ..honest }).await.counted,
+        "one that was held up counts"
+    );
 
     drop(process);
     let _process = site.spawn_with(limitable(), "ledger", listen, &owned());
