@@ -15,8 +15,10 @@ That costs each node a call and a small write a second.
 A copy on another machine still ran until such a node called. So a lone node's folder now names the place where it last ran. Anywhere else it exits with 3, until its operator vouches for it.
 At first a node's certificate could vouch too, which [no node can rightly do](stopped-node-vouches-for-an-old-copy.md). So a move needs a person, and a container must keep its `--state-dir`.
 
-**Still open:** a machine that is taken back whole, with its note, and three replicas that all are, run until the first node that knows better calls. So does the first start of a folder of 0.2.0, which names no place.
+**Still open:** a machine that is taken back whole, with its note, and three replicas that all are, run until the first node that knows better calls. So does the first start of a folder of 0.2.0, which names no place, and a folder that a move to another machine has left behind.
 All that they can read is the same as after a power cut, from which they must start by themselves (D3, L8). A restore from such a folder keeps what it made final meanwhile.
+
+Nor can replicas, or a machine with another `--state-dir`, tell [a copy of a fresh restore](copy-of-a-fresh-restore-starts.md) from that restore.
 
 **Test.** `a_lone_node_refuses_an_old_copy_of_its_folder_until_that_is_restored`, `up_and_down_say_what_is_true_of_a_network_that_is_dead_paused_or_an_old_copy`, the ledger's `certificates.rs`, and `any_one_node_stops_a_ledger_on_an_old_copy_of_its_folder_even_after_its_own_restart`.
 For a move: `a_folder_that_last_ran_elsewhere_starts_only_on_its_operators_word_for_that_folder_and_place`, `a_network_that_has_moved_starts_only_if_its_owner_vouches_for_the_ledger`, and under the checker `an_old_disk_on_another_machine_costs_a_lone_ledger_only_time`.

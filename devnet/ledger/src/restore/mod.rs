@@ -27,6 +27,8 @@ use lost_code::{CommitteesCode, Releases};
 
 /// Says how high the chain can have got, when its newest blocks are lost.
 pub const LOST_FILE: &str = "blocks.lost";
+/// Holds a random name for one restore, until its first start.
+pub const NAME_FILE: &str = "blocks.restore";
 /// For clocks that differ, and the block that a node seals at each start.
 const MARGIN_BLOCKS: u64 = 300;
 
@@ -126,6 +128,7 @@ pub fn restore(RestoreArgs { from, data, block_ms, reached }: RestoreArgs) -> an
             lost_through,
             committees_code: releases.code_at(kept.number()),
         });
+        fs::write(draft.join(NAME_FILE), rand::random::<u128>().to_string())?;
         anyhow::Ok(fs::write(draft.join(LOST_FILE), lost_through.to_string())?)
     })?;
     restored.context("another process made the folder meanwhile")
@@ -207,6 +210,7 @@ pub fn void_the_past(
 /// Only once it has been heeded, and so that it does not answer for the next loss too.
 pub fn remove_lost_file(folder: &Path) -> io::Result<()> {
     _ = fs::remove_file(LogEndFile::of_backup(folder).path());
+    _ = fs::remove_file(folder.join(NAME_FILE));
     fs::remove_file(folder.join(LOST_FILE))?;
     File::open(folder)?.sync_all()
 }

@@ -57,12 +57,14 @@ pub fn recover(args: &Args, genesis: Block, stop: &CancellationToken) -> anyhow:
     };
     let mut log = log.map_err(|error| answer_to(error.into(), args))?;
     let is_restored = folder.join(LOST_FILE).try_exists()?;
+    let restore = if is_restored { witness::RestoreNote::check(args)? } else { None };
     args.segment_mb.inspect(|mb| log.limit_segments(u64::from(mb.get()) << 20));
     let (view, index) =
         replay(args, &mut log, end_file.as_mut(), genesis, stop).map_err(|it| answer_to(it, args))?;
     if !is_restored {
         witness::check(args, &view)?;
     }
+    restore.map_or(Ok(()), witness::RestoreNote::write)?;
     let min_free_bytes = args.min_free_bytes();
     Ok((
         view,

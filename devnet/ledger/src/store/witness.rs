@@ -24,6 +24,7 @@ use crate::Args;
 use crate::certificates::IF_IT_IS_OLD;
 use crate::certificates::lineage::{Kinship, Landmark, Lineage, kinship};
 use crate::parts::Parts;
+use crate::restore::NAME_FILE;
 use crate::state::State;
 use crate::view::View;
 
@@ -76,18 +77,29 @@ fn path(args: &Args, view: &View) -> anyhow::Result<Option<PathBuf>> {
     Ok(Some(notes.join(format!("{name:x}"))))
 }
 
-/// `None` for a folder that names no place, such as a restored one.
-fn last_ran_beside(note: &Path, folder: &Path) -> Option<bool> {
-    let place: u128 = fs::read_to_string(folder.join(PLACE_FILE)).ok()?.parse().ok()?;
-    Some(note.with_extension(place.to_string()).exists())
+/// `None` if the file is missing or damaged.
+fn name_in(file: &Path) -> Option<String> {
+    Some(fs::read_to_string(file).ok()?.parse::<u128>().ok()?.to_string())
 }
 
+/// `None` for a folder that has never had a place, such as a restored one.
+fn last_ran_beside(note: &Path, folder: &Path) -> Option<bool> {
+    let file = folder.join(PLACE_FILE);
+    file.exists().then(|| name_in(&file).is_some_and(|place| note.with_extension(place).exists()))
+}
+
+/// Also forgets the place that it came from, so that what it has left there needs its operator's word.
+///
 /// The folder comes last, so that no power cut makes it a stranger here.
 fn name_this_place(note: &Path, folder: &Path) -> io::Result<()> {
     if last_ran_beside(note, folder) == Some(true) {
         return Ok(());
     }
     File::open(note)?.sync_all()?;
+    if let Some(left) = name_in(&folder.join(PLACE_FILE)) {
+        let files = fs::read_dir(note.with_file_name(""))?.flatten().map(|file| file.path());
+        files.filter(|file| file.extension().is_some_and(|it| *it == *left)).try_for_each(fs::remove_file)?;
+    }
     let place = rand::random::<u128>().to_string();
     whole_file::replace(&note.with_extension(&place), whole_file::PUBLIC, &[])?;
     for made in std::path::absolute(note)?.ancestors().skip(1) {
@@ -103,26 +115,69 @@ fn word(note: &Path, noted: Option<Note>, head: B256) -> PathBuf {
     note.with_extension(format!("newest-{}", hex::encode(&of[..4])))
 }
 
+fn unless_it_hangs<T: Send + 'static>(
+    file: &Path,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> io::Result<Option<T>> {
+    let (sender, done) = mpsc::channel();
+    thread::Builder::new().spawn(move || _ = sender.send(work()))?;
+    let done = done.recv_timeout(DISK_PATIENCE).ok();
+    if done.is_none() {
+        let file = file.display();
+        tracing::warn!(
+            "the disk of {file} does not answer, so only other nodes can show that this folder is old"
+        );
+    }
+    Ok(done)
+}
+
+/// The file that shows one run of `restore` to have been started on this machine.
+pub(super) struct RestoreNote(PathBuf);
+
+impl RestoreNote {
+    /// Fails for a copy that was taken before that start. It would be a second restore, which nobody has ordered.
+    pub fn check(args: &Args) -> anyhow::Result<Option<Self>> {
+        let notes = args.state_dir.as_ref().filter(|_| args.is_alone());
+        let Some((notes, name)) = notes.zip(name_in(&args.data.join(NAME_FILE))) else { return Ok(None) };
+        let path = notes.join(format!("restore-{name}"));
+        let file = path.clone();
+        ensure!(
+            unless_it_hangs(&path, move || file.exists())? != Some(true),
+            anyhow!(
+                "it is an old copy: {} shows that this restore has run already. {IF_IT_IS_OLD}",
+                path.display()
+            )
+            .context(BadConfig)
+        );
+        Ok(Some(Self(path)))
+    }
+
+    /// Only once the folder has lost that name, so that a start which is cut short can be repeated.
+    /// [`keep_witnessed`] reports a disk that fails.
+    pub fn write(self) -> io::Result<()> {
+        let file = self.0.clone();
+        let write = move || {
+            fs::create_dir_all(file.with_file_name(""))?;
+            whole_file::replace(&file, whole_file::PUBLIC, &[])
+        };
+        unless_it_hangs(&self.0, write).map(drop)
+    }
+}
+
 /// Fails for a folder that falls short of the note, or of which the note shows nothing.
 pub(super) fn check(args: &Args, view: &View) -> anyhow::Result<()> {
     let Some(path) = path(args, view)? else { return Ok(()) };
-    let ((sender, read), file, folder) = (mpsc::channel(), path.clone(), args.data.clone());
+    let (file, folder) = (path.clone(), args.data.clone());
     let (head, height) = (view.head().hash, view.head().number());
-    thread::Builder::new().spawn(move || {
+    let read = move || {
         _ = fs::create_dir_all(file.with_file_name(""));
         let noted = Note::read(&file);
         let word = word(&file, noted.as_ref().map(|it| it.0), head);
-        sender.send((noted, last_ran_beside(&file, &folder), (!word.exists()).then_some(word)))
-    })?;
-    let Ok((noted, last_ran_here, missing_word)) = read.recv_timeout(DISK_PATIENCE) else {
-        tracing::warn!(
-            "the disk of {} does not answer, so only other nodes can show that this folder is old",
-            path.display()
-        );
-        return Ok(());
+        (noted, last_ran_beside(&file, &folder), (!word.exists()).then_some(word))
     };
+    let Some((noted, last_ran_here, missing_word)) = unless_it_hangs(&path, read)? else { return Ok(()) };
     let mut doubt = (last_ran_here == Some(false))
-        .then_some("it last ran on another machine, at another path or with another --state-dir");
+        .then_some("it or a copy last ran on another machine, at another path or with another --state-dir");
     if let (Some((noted, starts)), own) = (noted, Note::of(view)?) {
         if noted.restore_mark == own.restore_mark {
             ensure!(

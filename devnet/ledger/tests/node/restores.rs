@@ -121,6 +121,42 @@ async fn a_folder_that_last_ran_elsewhere_starts_only_on_its_operators_word_for_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_folder_that_a_move_has_left_behind_or_whose_place_is_damaged_needs_its_operators_word() {
+    let site = Site::new();
+    let at = |name| Args { state_dir: Some(site.path("state")), ..site.args(name, 20) };
+    run_in_a_new_place(&at("ledger")).await;
+    for copy in ["moved", "damaged"] {
+        copy_folder(&site.path("ledger"), &site.path(copy));
+    }
+    fs::write(site.path("damaged/blocks.place"), [0; 39]).unwrap();
+    word_asked_for(&at("damaged")).await;
+
+    vouch_for(&at("moved")).await;
+    run_in_a_new_place(&at("moved")).await;
+    word_asked_for(&at("ledger")).await;
+    start(at("moved")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_of_a_restored_folder_from_before_its_first_start_is_refused_until_it_is_restored() {
+    let site = Site::new();
+    let at = |name| Args { state_dir: Some(site.path("state")), ..site.args(name, 20) };
+    run_in_a_new_place(&at("original")).await;
+    restore(&site, "original", "ledger").unwrap();
+    copy_folder(&site.path("ledger"), &site.path("copy"));
+    run_in_a_new_place(&at("ledger")).await;
+    fs::remove_dir_all(site.path("ledger")).unwrap();
+    copy_folder(&site.path("copy"), &site.path("ledger"));
+    for name in ["ledger", "ledger", "copy"] {
+        let refusal = format!("{:#}", veilpay_ledger::start(at(name)).await.err().expect("it started"));
+        assert!(refusal.contains("this restore has run already"), "{refusal}");
+    }
+    fs::remove_dir_all(site.path("ledger")).unwrap();
+    restore(&site, "copy", "ledger").unwrap();
+    start(at("ledger")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_folder_in_whose_place_another_restore_has_run_needs_its_operators_word() {
     let site = Site::new();
     let args = Args { state_dir: Some(site.path("state")), ..site.args("ledger", 20) };

@@ -278,6 +278,7 @@ async fn a_released_network_opens_whole_after_all_33_seats_were_replaced() {
         ..Options::default()
     };
     let mut plan = Plan::new(thawed.dir().join(".veilpay"), options).unwrap();
+    plan.is_lasting = true;
     let [operators, key_nodes] = [Role::Operator, Role::Key].map(|role| {
         let founders: Vec<NodeId> = plan.nodes_of(role).map(|node| node.id).collect();
         Vec::from_iter(founders.into_iter().map(|founder| (founder, plan.add_newcomer(role).unwrap())))

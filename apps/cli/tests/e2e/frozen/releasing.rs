@@ -53,6 +53,7 @@ async fn is_run(net: &Localnet, call: &reseatWithLostCodeCall) -> bool {
 async fn the_key_outlasts_a_restore_to_before_the_release_although_half_its_holders_have_left() {
     let mut thawed = Thawed::<Expected>::of_release("4cd33282", "founded");
     let mut plan = plan(&thawed, 1);
+    plan.is_lasting = true;
     let pairs = [0, 1].map(|seat| (NodeId::key(seat), plan.add_newcomer(Role::Key).unwrap()));
     let net = plan.start().await.unwrap();
     let back_up = format!("ledger backup --from {} --to backup", net.network().ledger);
