@@ -12,3 +12,5 @@
 **Cost.** A restore with a `--reached` below the upgrade's block must be done again, as the error says.
 
 **Test.** `frozen::a_network_that_is_restored_to_before_its_upgrade_is_upgraded_again`. The script that showed it passes.
+
+**What failed.** An independent test restored the older backup and then a newer one. `up` upgraded once more, and a deposit made under the first upgrade read as zero. So it now looks first for a kept file whose contracts the ledger has. By hand, the choice of the file is the operator's, as with any run of `network upgrade`.

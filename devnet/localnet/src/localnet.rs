@@ -22,7 +22,7 @@ use crate::{
     NodeId, NodePlan, Pad, Plan, Role,
     changes::{self, role_of},
     deployment::{self, Deployment},
-    earlier::on_another_ledger,
+    earlier::{follow_the_ledgers_upgrade, on_another_ledger},
     launch,
     nodes::{Nodes, PATIENCE, POLL},
     plan::CHANGE_DELAY_S,
@@ -64,7 +64,7 @@ impl Localnet {
         // Not the advertised URL: set-up must work whatever a test puts in front of the ledger.
         let rpc = Rpc::new(nodes.plan.direct_ledger_url())?;
         veilpay_chain::check_fitness(&rpc).await?;
-        forget_a_lost_upgrade(&mut nodes.plan, &rpc).await?;
+        follow_the_ledgers_upgrade(&mut nodes.plan, &rpc).await?;
         let plan = &nodes.plan;
         let watcher = Watcher::start(rpc.clone()).await.context("cannot reach the ledger")?;
         let funder = Sender::new(&watcher, Arc::new(plan.funder().clone()));
@@ -75,6 +75,7 @@ impl Localnet {
         let set_up = async {
             deployment::fund(&funder, &new_accounts(plan), GAS_MONEY_WEI).await?;
             if let Some(old) = plan.earlier.as_ref().filter(|old| old.needs_upgrade()) {
+                without_keys(plan, old)?;
                 tracing::info!("upgrading the network");
                 let network = upgrade::deploy(&funder, old, CHANGE_DELAY_S).await?;
                 return upgrade::carry(&funder, &network).await.map(|()| Deployment::from(&network));
@@ -319,16 +320,6 @@ impl Localnet {
     pub async fn stop(&self) {
         self.nodes.terminate_all().await;
     }
-}
-
-/// The file is kept under another name, for whoever puts the ledger's newest folder back.
-async fn forget_a_lost_upgrade(plan: &mut Plan, rpc: &Rpc) -> Result<()> {
-    let Some(lost) = &plan.earlier else { return Ok(()) };
-    if let Some(old) = upgrade::undone_by_a_restore(rpc, lost).await? {
-        network_file::write(&plan.dir().join(format!("network-{}.toml", lost.contracts.committees)), lost)?;
-        plan.earlier = Some(old);
-    }
-    Ok(())
 }
 
 /// The contracts of an earlier start in the same folder.

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use veilpay_node::{TlsFiles, identity_file, network_file};
+use veilpay_node::{NodeConfig, TlsFiles, identity_file, network_file};
 use veilpay_protocol::{Address, Contracts, GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo};
 use veilpay_token::TestDollars;
 
@@ -200,7 +200,12 @@ impl Plan {
             for index in plan.next_id(role).index..count_of_configured(&plan.dir, role) {
                 let id = NodeId { role, index };
                 match is_keyless(&plan.dir, id) {
-                    true => _ = plan.keyless.insert(id, String::new()),
+                    true => {
+                        // The others keep their ports, and the network file knows this one by its URL.
+                        plan.free_address()?;
+                        let config = NodeConfig::read(&plan.dir.join(id.to_string()).join(CONFIG_FILE));
+                        plan.keyless.insert(id, config.ok().and_then(|it| it.url).unwrap_or_default());
+                    }
                     false => _ = plan.add_newcomer(role)?,
                 }
             }
@@ -228,9 +233,18 @@ impl Plan {
         self.ids_of(role).map(|id| self.dir.join(id.to_string()).join(CONFIG_FILE))
     }
 
-    /// The founders whose keys are gone.
-    pub(crate) fn keyless_founders(&self) -> impl Iterator<Item = (NodeId, Address)> {
-        self.earlier.iter().flat_map(founders).filter(|(id, _)| self.keyless.contains_key(id))
+    /// The members whose keys are gone.
+    pub(crate) fn keyless(&self) -> impl Iterator<Item = (NodeId, Address)> {
+        let newcomer = |(&address, url): (&Address, &String)| {
+            let (&id, _) = self.keyless.iter().find(|&(&id, its)| self.is_newcomer(id) && its == url)?;
+            self.nodes().all(|node| node.identity.address() != address).then_some((id, address))
+        };
+        let newcomers = self.earlier.iter().flat_map(|old| &old.urls).filter_map(newcomer);
+        self.earlier
+            .iter()
+            .flat_map(founders)
+            .filter(|(id, _)| self.keyless.contains_key(id))
+            .chain(newcomers)
     }
 
     /// Whether it is an operator or key node that the network did not begin with.

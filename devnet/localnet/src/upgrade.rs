@@ -28,9 +28,7 @@ const RESTORE_HEIGHT: (Address, U256) = (Address::new(*b"veilpay: nonce floor"),
 pub async fn undone_by_a_restore(rpc: &Rpc, network: &Network) -> Result<Option<Network>> {
     let Contracts { executor, committees, change_delay_s, founding, .. } = network.contracts;
     let Some(founding) = founding.filter(|_| !network.needs_upgrade()) else { return Ok(None) };
-    let has_code =
-        async |at| rpc.read_state("eth_getCode", json!(at), Tag::Head).await.map(|it: Bytes| !it.is_empty());
-    if has_code(committees).await? || !has_code(executor).await? {
+    if has_code(rpc, committees).await? || !has_code(rpc, executor).await? {
         return Ok(None);
     }
     let (holder, slot) = RESTORE_HEIGHT;
@@ -44,6 +42,10 @@ pub async fn undone_by_a_restore(rpc: &Rpc, network: &Network) -> Result<Option<
     let founding = Some(Founding { since: 0, seed: Default::default(), ..founding });
     let contracts = Contracts { executor, change_delay_s, founding, ..Contracts::default() };
     Ok(Some(Network { contracts, token: None, ..network.clone() }))
+}
+
+pub(crate) async fn has_code(rpc: &Rpc, contract: Address) -> Result<bool> {
+    Ok(!rpc.read_state::<Bytes>("eth_getCode", json!(contract), Tag::Head).await?.is_empty())
 }
 
 /// Fails unless the network can be upgraded now. It sends nothing, and gives the seats of operators that still run.

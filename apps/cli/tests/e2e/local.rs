@@ -356,6 +356,10 @@ async fn up_needs_no_key_of_those_who_left_and_goes_on_without_a_member_that_doe
     drop(net);
     fs::remove_file(folder.join("key-03/identity.key")).unwrap();
     fs::remove_dir_all(folder.join(passing.to_string())).unwrap();
+    let keys = ["key-01", "key-05"].map(|it| (folder.join(it).join("identity.key"), dir.join(it)));
+    keys.iter().for_each(|(key, away)| fs::rename(key, away).unwrap());
+    veilpay(dir, "up").await.failed(1, "key-05/identity.key; restore it");
+    keys.iter().for_each(|(key, away)| fs::rename(away, key).unwrap());
     let (silent, file) = (TcpListener::bind("127.0.0.1:0").unwrap(), folder.join("key-00/node.toml"));
     let ledger = Some(format!("http://{}", silent.local_addr().unwrap()));
     NodeConfig { ledger, ..NodeConfig::read(&file).unwrap() }.write(&file).unwrap();

@@ -247,14 +247,22 @@ async fn a_released_network_with_three_ledger_nodes_opens_whole_and_only_a_lost_
 async fn a_network_that_is_restored_to_before_its_upgrade_is_upgraded_again() {
     let thawed = Thawed::unpack("three-ledgers");
     let (dir, folder) = (thawed.dir(), thawed.dir().join(".veilpay"));
-    let copied = Command::new("cp").args(["-r", ".veilpay/ledger-00/data", "copy"]).current_dir(dir).status();
-    assert!(copied.unwrap().success());
-    let lost = thawed.up("--block-ms 200 --pad-scale 0").await.network().contracts;
+    let copy = |to| {
+        let copied = Command::new("cp").args(["-r", ".veilpay/ledger-00/data", to]).current_dir(dir).status();
+        assert!(copied.unwrap().success());
+    };
+    let restore = async |from, reached: u64| {
+        veilpay(dir, "down").await.succeeded();
+        fs::read_dir(&folder).unwrap().for_each(|it| _ = fs::remove_dir_all(it.unwrap().path().join("data")));
+        let line = format!("ledger restore --from {from} --data .veilpay/ledger-00/data --reached {reached}");
+        veilpay(dir, &line).await.succeeded();
+    };
+    copy("before");
+    let first = thawed.up("--block-ms 200 --pad-scale 0").await;
+    let (lost, head) = (first.network().contracts, first.rpc().header(Tag::Head).await.unwrap().number);
     veilpay(dir, "down").await.succeeded();
-    let reached = lost.founding.unwrap().since + 1;
-    fs::read_dir(&folder).unwrap().for_each(|it| _ = fs::remove_dir_all(it.unwrap().path().join("data")));
-    let line = format!("ledger restore --from copy --data .veilpay/ledger-00/data --reached {reached}");
-    veilpay(dir, &line).await.succeeded();
+    copy("after");
+    restore("before", head).await;
     let client = thawed.up("").await;
     // A restore revokes the grants that some other figures need.
     thawed.compare(&thawed.expected.reads[..2]).await;
@@ -265,6 +273,9 @@ async fn a_network_that_is_restored_to_before_its_upgrade_is_upgraded_again() {
     };
     upgrade("network.toml").await.failed(3, "of this release already");
     upgrade(&format!("network-{}.toml", lost.committees)).await.failed(4, "still run");
+
+    restore("after", head + 1_000).await;
+    assert_eq!(thawed.up("").await.network().contracts, lost, "it is upgraded twice");
 }
 
 #[tokio::test(flavor = "multi_thread")]
