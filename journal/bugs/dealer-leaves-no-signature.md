@@ -7,6 +7,6 @@
 
 **Cause.** A key node dealt first, and signed a block or two later.
 
-**Fix.** It signs first. A ceremony takes those blocks longer, while the old shares still answer.
+**Fix.** It signs first, and deals only once that has worked: an independent test lost a change to one failed call while the two were merely in that order. A ceremony takes those blocks longer, while the old shares still answer.
 
 **Test.** `whoever_has_dealt_has_signed_its_part_of_the_proof`.

@@ -13,4 +13,5 @@
 
 **Test.** `local::up_needs_no_key_of_those_who_left_and_goes_on_without_a_member_that_does_not_get_ready`, and `a_key_that_is_missing_or_wrong_stops_up_before_it_changes_anything`, which now begins with one key of each committee gone. The script that showed it passes.
 
-**What failed.** An independent test found that a sitting newcomer without a key was not counted, and that `up` upgraded a network of 0.1.0 before it refused. A newcomer is now known by the URL in its `node.toml`, and the keys are counted before an upgrade. One whose whole folder is gone is named only by `status`.
+**What failed.** An independent test found that a sitting newcomer without a key was not counted, and that `up` upgraded a network of 0.1.0 before it refused. A newcomer is now known by the URL in its `node.toml` and on the ledger, and the keys are counted before an upgrade. One whose whole folder is gone is named only by `status`.
+It also found that `--pad-scale` panicked for an operator without a key. It now goes over those that have one.

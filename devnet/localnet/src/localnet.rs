@@ -96,7 +96,7 @@ impl Localnet {
             format!("the ledger has not made the network's transactions final after {PATIENCE:?}")
         })??;
         let network = plan.network(&BTreeMap::new(), deployment);
-        let (sitting, _) = rpc.sitting(&network, Tag::Head).await?;
+        let sitting = rpc.sitting_with_urls(&network, Tag::Head, |_| true).await?;
         let keyless = without_keys(plan, &sitting)?;
         launch::forget_earlier_ledger(plan)?;
         network_file::write(&plan.network_file(), &network)?;

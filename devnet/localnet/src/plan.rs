@@ -201,7 +201,7 @@ impl Plan {
                 let id = NodeId { role, index };
                 match is_keyless(&plan.dir, id) {
                     true => {
-                        // The others keep their ports, and the network file knows this one by its URL.
+                        // The others keep their ports, and this one is known by its URL.
                         plan.free_address()?;
                         let config = NodeConfig::read(&plan.dir.join(id.to_string()).join(CONFIG_FILE));
                         plan.keyless.insert(id, config.ok().and_then(|it| it.url).unwrap_or_default());
@@ -233,18 +233,17 @@ impl Plan {
         self.ids_of(role).map(|id| self.dir.join(id.to_string()).join(CONFIG_FILE))
     }
 
-    /// The members whose keys are gone.
-    pub(crate) fn keyless(&self) -> impl Iterator<Item = (NodeId, Address)> {
-        let newcomer = |(&address, url): (&Address, &String)| {
+    /// The members whose keys are gone. A newcomer is known by its URL in `sitting`.
+    pub(crate) fn keyless(&self, sitting: &Network) -> Vec<(NodeId, Address)> {
+        let newcomer = |(address, url): (Address, &String)| {
             let (&id, _) = self.keyless.iter().find(|&(&id, its)| self.is_newcomer(id) && its == url)?;
-            self.nodes().all(|node| node.identity.address() != address).then_some((id, address))
+            (!url.is_empty() && self.nodes().all(|node| node.identity.address() != address))
+                .then_some((id, address))
         };
-        let newcomers = self.earlier.iter().flat_map(|old| &old.urls).filter_map(newcomer);
-        self.earlier
-            .iter()
-            .flat_map(founders)
-            .filter(|(id, _)| self.keyless.contains_key(id))
-            .chain(newcomers)
+        let operators = sitting.operators.iter().map(|it| (it.address, &it.url));
+        let members = operators.chain(sitting.key_nodes.iter().map(|it| (it.address, &it.url)));
+        let founders = self.earlier.iter().flat_map(founders).filter(|(id, _)| self.keyless.contains_key(id));
+        founders.chain(members.filter_map(newcomer)).collect()
     }
 
     /// Whether it is an operator or key node that the network did not begin with.

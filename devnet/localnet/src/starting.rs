@@ -22,7 +22,8 @@ pub(crate) async fn start_ledger(nodes: &Nodes) -> Result<()> {
 
 /// The members that sit and cannot be started. Fails if a quorum needs them.
 pub(crate) fn without_keys(plan: &Plan, sitting: &Network) -> Result<BTreeSet<NodeId>> {
-    let keyless = plan.keyless().filter(|&(_, address)| role_of(sitting, address).is_some());
+    let keyless =
+        plan.keyless(sitting).into_iter().filter(|&(_, address)| role_of(sitting, address).is_some());
     let keyless = BTreeSet::from_iter(keyless.map(|(id, _)| id));
     for role in [Role::Operator, Role::Key] {
         let files = keyless.iter().filter(|id| id.role == role).map(|&id| key_file_of(plan.dir(), id));

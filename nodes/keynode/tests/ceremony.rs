@@ -327,7 +327,16 @@ async fn a_key_node_that_is_two_blocks_from_the_head_does_not_serve_yet() {
 /// So a dealer that is killed for good at any moment leaves no ceremony whose proof cannot be finished.
 #[tokio::test(flavor = "multi_thread")]
 async fn whoever_has_dealt_has_signed_its_part_of_the_proof() {
-    let site = Site::new().await;
+    let mut site = Site::new().await;
+    let failures = std::sync::atomic::AtomicUsize::new(0);
+    let failing = proxy::start(site.watcher.rpc().clone(), move |_, params| {
+        let is_signing = params.to_string().contains(&hex::encode_prefixed(endorsementOfCall::SELECTOR));
+        match is_signing && failures.fetch_add(1, SeqCst) < 3 * KEY_NODES {
+            true => proxy::Handling::Fail(-32603, "internal error"),
+            false => proxy::Handling::Forward,
+        }
+    });
+    site.network.ledger = failing.await.url().to_string();
     let nodes = site.start_all();
     all_ready(&nodes).await;
     let members = Vec::from_iter((0..KEY_NODES).map(|index| identity(index).address()));

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde::{Deserialize, Serialize};
-use veilpay_localnet::{Ledger, NodeId, Options, Pad, PadMode, Plan, Registrar};
+use veilpay_localnet::{Ledger, Options, Pad, PadMode, Plan, Registrar, Role};
 use veilpay_node::{identity_file, whole_file};
 
 use crate::exit::Exit;
@@ -86,9 +86,9 @@ impl Shape {
         let mut plan = Plan::new(dir, self.options(dir)?)?;
         plan.is_lasting = true;
         if self.pad_scale.is_some() {
-            let Options { operators, pad, .. } = *plan.options();
+            let pad = plan.options().pad;
             let costs = [("add_ms", pad.add_ms), ("mul_ms", pad.mul_ms), ("input_ms", pad.input_ms)];
-            for id in (0..operators).map(NodeId::operator) {
+            for id in Vec::from_iter(plan.nodes_of(Role::Operator).map(|node| node.id)) {
                 plan.node_mut(id).settings.extend(costs.map(|(name, ms)| (name.into(), ms.into())));
             }
         }

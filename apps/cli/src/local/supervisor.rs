@@ -40,6 +40,9 @@ pub async fn run(args: UpArgs, output: Output) -> Result<()> {
 async fn serve(args: &UpArgs, net: &Localnet, output: Output) -> Result<()> {
     // Only now, so that a pace at which the network cannot start is not kept.
     args.shape.remember_pace(&args.folder.path)?;
+    // They wait for a seat, which the key nodes give back to one that a restore has unseated.
+    let newcomers = net.plan().nodes().map(|node| node.id).filter(|&id| net.plan().is_newcomer(id));
+    newcomers.filter(|&id| net.pid(id).is_none()).try_for_each(|id| net.start(id))?;
     if !net.runs_own_code().await? {
         output
             .progress("Releasing this program's code for the contracts. Every firm and token keeps its data");

@@ -334,7 +334,7 @@ async fn a_key_that_is_missing_or_wrong_stops_up_before_it_changes_anything() {
         assert_eq!(fs::read(net.join("network.toml")).unwrap(), before);
         fs::rename(&backup, &key).unwrap();
     }
-    let said = veilpay(dir, "up --block-ms 200").await.succeeded();
+    let said = veilpay(dir, "up --block-ms 200 --pad-scale 0").await.succeeded();
     assert!(said.contains("started without operator-02, key-01"), "{said}");
     veilpay(dir, "status").await.succeeded();
 }
@@ -347,7 +347,7 @@ async fn up_needs_no_key_of_those_who_left_and_goes_on_without_a_member_that_doe
     let options = Options { binary: BINARY.into(), gateways: 1, ..Options::small() };
     let mut plan = Plan::new(&folder, options).unwrap();
     plan.is_lasting = true;
-    let [passing, newcomer] = [(); 2].map(|()| plan.add_newcomer(Role::Key).unwrap());
+    let [passing, newcomer, unseated] = [(); 3].map(|()| plan.add_newcomer(Role::Key).unwrap());
     let net = plan.start().await.unwrap();
     for pair in [(NodeId::key(3), passing), (passing, newcomer)] {
         net.replace(&[pair]).await.unwrap();
@@ -366,6 +366,7 @@ async fn up_needs_no_key_of_those_who_left_and_goes_on_without_a_member_that_doe
 
     let summary = veilpay(dir, "up --block-ms 200 --json").await.json();
     assert_eq!(summary["started_without"], serde_json::json!(["key-00"]));
+    assert_eq!(processes_in(&folder.join(unseated.to_string())).len(), 1, "a proof may yet seat it");
     veilpay(dir, "status").await.succeeded();
 }
 

@@ -219,9 +219,11 @@ impl Member<'_> {
         let settled = self.contract.call(&progressCall, Tag::Finalized).await?;
         if settled.isDealing && settled.serial == newest.serial {
             let ceremony = self.contract.ceremony(settled.serial, Tag::Finalized).await?;
-            let endorsed = self.endorse(&ceremony).await;
-            let dealt = self.deal(&ceremony).await;
-            self.confirm(&ceremony).await.and(dealt).and(endorsed)?;
+            let dealt = match self.endorse(&ceremony).await {
+                Ok(()) => self.deal(&ceremony).await,
+                unsigned => unsigned,
+            };
+            self.confirm(&ceremony).await.and(dealt)?;
         }
         Ok(Pace::Busy)
     }
