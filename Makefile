@@ -153,7 +153,7 @@ test-nginx: tools test-programs
 
 # Each script must still show its bug. See testing/open-bugs.
 test-open-bugs: tools check-web test-programs
-	release=$$(tools/released.sh 4cd33282) && VEILPAY_RELEASE=$$release testing/open-bugs/run.py $(BUGS)
+	testing/open-bugs/run.py $(BUGS)
 
 # Writes nodes/gateway/openapi.json from the code.
 openapi:

@@ -628,7 +628,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`instalments-go-to-a-keyless-wallet`](bugs/instalments-go-to-a-keyless-wallet.md) | a dismissal returned instalments to an address that could not spend them. | N24, N20, N29 | Fixed |
 | [`internal-error-is-taken-for-a-revert`](bugs/internal-error-is-taken-for-a-revert.md) | the SDK took an endpoint's internal error for a revert. |  | Fixed |
 | [`junk-checkpoints-go-first`](bugs/junk-checkpoints-go-first.md) | checkpoints of best-effort work were submitted ahead of a payment's. |  | Fixed |
-| [`key-node-never-ready`](bugs/key-node-never-ready.md) | a key node on anvil was not ready five minutes after its start. |  | Fixed |
+| [`key-node-never-ready`](bugs/key-node-never-ready.md) | a key node on anvil was not ready five minutes after its start. |  | No fix is possible while d6 holds |
 | [`late-hold-holds-nothing`](bugs/late-hold-holds-nothing.md) | `pay --hold` of payments that were due held nothing. |  | Fixed |
 | [`lost-employer-key`](bugs/lost-employer-key.md) | an officer who loses a plain key strands the firm's treasury. |  | Fixed |
 | [`lost-proof-is-not-fetched`](bugs/lost-proof-is-not-fetched.md) | a running key node did not notice that its proof of a ceremony was gone. |  | Fixed |
@@ -794,6 +794,28 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`payday-uses-up-relayed-calls`](bugs/payday-uses-up-relayed-calls.md) | a third of a firm's 500 workers could not spend their pay without gas. |  | Fixed |
 | [`slow-ledger-answers-no-read`](bugs/slow-ledger-answers-no-read.md) | key nodes behind a slow ledger were ready, and answered no read of an old value. |  | Fixed |
 | [`still-weaker`](bugs/still-weaker.md) | eight groups of tests hold less than they did before key nodes and gateways spoke streams. |  | Open |
+| [`backup-costs-a-read-only-node-its-share`](bugs/backup-costs-a-read-only-node-its-share.md) | a key node that did as `status` advised got no more shares. |  | Fixed |
+| [`balance-warns-the-wrong-people`](bugs/balance-warns-the-wrong-people.md) | two pieces of advice about `--wallet` were false. |  | Fixed |
+| [`collect-declares-no-reader`](bugs/collect-declares-no-reader.md) | pay that the command line collected into a page's reader did not follow the wallet. |  | Fixed |
+| [`copy-of-a-fresh-restore-starts`](bugs/copy-of-a-fresh-restore-starts.md) | a copy from between `restore` and the first start passed every check. |  | Fixed |
+| [`dealer-leaves-no-signature`](bugs/dealer-leaves-no-signature.md) | a ceremony could end although its proof could never be finished. |  | Fixed |
+| [`folder-left-by-a-move-starts`](bugs/folder-left-by-a-move-starts.md) | the folder that a move had left behind started without a question. |  | Fixed |
+| [`given-up-ledger-back-early-runs`](bugs/given-up-ledger-back-early-runs.md) | a lost ledger that came back before key nodes had joined its restore was never halted. |  | Fixed |
+| [`key-node-forgets-its-restore`](bugs/key-node-forgets-its-restore.md) | key nodes served a given-up ledger before they had told it so. |  | Fixed |
+| [`late-testimony-holds-the-clock`](bugs/late-testimony-holds-the-clock.md) | testimonies that had waited at a paused ledger set its time back. |  | Fixed |
+| [`one-key-node-without-a-share-stops-up`](bugs/one-key-node-without-a-share-stops-up.md) | `up` stopped a network that had its quorums. |  | Fixed |
+| [`one-node-of-a-trial-halts-the-ledger`](bugs/one-node-of-a-trial-halts-the-ledger.md) | a trial's certificate halted the live ledger after a restart. |  | Fixed |
+| [`one-wallet-has-two-purses`](bugs/one-wallet-has-two-purses.md) | a wallet that had replaced its reader at one of two firms had two balances. |  | Fixed |
+| [`operator-stops-at-one-unreadable-block`](bugs/operator-stops-at-one-unreadable-block.md) | a wiped operator copied nothing beyond an old block that the ledger could not give. |  | Fixed |
+| [`proofs-in-the-backup-are-not-read`](bugs/proofs-in-the-backup-are-not-read.md) | a change of key nodes stayed lost although every node had its proof. |  | Fixed |
+| [`recovery-use-makes-a-wallets-money-private`](bugs/recovery-use-makes-a-wallets-money-private.md) | a wallet's tokens went to its new signer's own key. |  | Fixed |
+| [`registrar-is-ready-without-a-ledger`](bugs/registrar-is-ready-without-a-ledger.md) | a registrar that had lost its ledger said that it was ready. |  | Fixed |
+| [`restored-first-release-cannot-be-upgraded`](bugs/restored-first-release-cannot-be-upgraded.md) | the second upgrade needed a file that the first had replaced. |  | Fixed |
+| [`start-needs-a-fresh-archive`](bugs/start-needs-a-fresh-archive.md) | a ledger that stopped just after a new segment began did not start without its archive. |  | Fixed |
+| [`up-needs-the-key-of-one-who-left`](bugs/up-needs-the-key-of-one-who-left.md) | `up` refused a network whose leaver had destroyed its key, as the manual says. |  | Fixed |
+| [`up-remakes-the-replicas-secret`](bugs/up-remakes-the-replicas-secret.md) | `up` silently replaced a missing `ledger-secret.key`. |  | Fixed |
+| [`up-starts-no-reseated-newcomer`](bugs/up-starts-no-reseated-newcomer.md) | after a restore, `up` left out the newcomers whom the key nodes then seated again. |  | Fixed |
+| [`withdrawal-is-no-sign-of-life`](bugs/withdrawal-is-no-sign-of-life.md) | a replaced key that withdrew from its own firm still counted as lost. |  | Fixed |
 
 ## Reads
 

@@ -225,15 +225,16 @@ test('any of 50,000 staff can be found by name or address, or paged to', async (
     const { functionName, args } = decodeFunctionData({ abi, data }) as Json
     const own: Json = real && decodeFunctionResult({ abi, functionName, data: real })
     const answers: Record<string, () => unknown> = {
-      summary: () => ({ ...own, members: 50_000n }),
+      // The real ledger too may have lost the block's state, and then its error goes through.
+      summary: () => own && { ...own, members: 50_000n },
       members: () =>
         Array.from({ length: Number(args[1]) }, (_, i) => {
           const salary = numberToHex(1, { size: 32 })
           return own?.[i] ?? { account: accountOf(args[0] + BigInt(i)), salary, owed: zeroHash }
         }),
       profilesOf() {
-        sealed ??= own[0]
-        return own.map((it: Json) => (it.text === '0x' ? sealed : it))
+        sealed ??= own?.[0]
+        return own?.map((it: Json) => (it.text === '0x' ? sealed : it))
       },
     }
     const result = answers[functionName]?.()

@@ -31,6 +31,13 @@ async fn record_calls(office: &Office) -> Calls {
     calls
 }
 
+/// A client reads the final block once more if it has moved on while the gateways were asked for theirs.
+fn count(calls: &[(String, Value)]) -> usize {
+    let finals =
+        calls.iter().filter(|(method, params)| method == "eth_getBlockByNumber" && params[0] == "finalized");
+    calls.len() - usize::from(finals.count() > 1)
+}
+
 fn searches_a_range(method: &str, params: &Value) -> bool {
     method == "eth_getLogs" && params[0]["fromBlock"] != params[0]["toBlock"]
 }
@@ -50,7 +57,7 @@ async fn a_payslip_costs_the_ledger_a_few_small_calls_and_a_pay_searches_no_bloc
         assert_eq!(run_on(&office, "counted.toml", "ann", "payslip").await.json()["run"], run);
         let calls = take();
         let methods: Vec<_> = calls.iter().map(|(method, _)| method).collect();
-        assert!(calls.len() <= CALLS_FOR_A_PAYSLIP, "{} calls: {methods:?}", calls.len());
+        assert!(count(&calls) <= CALLS_FOR_A_PAYSLIP, "{} calls: {methods:?}", calls.len());
         for (method, params) in &calls {
             assert!(params.to_string().len() <= LARGEST_CALL_BYTES && !searches_a_range(method, params));
         }
@@ -105,6 +112,6 @@ async fn in_a_new_firm_too_a_payslip_takes_a_few_small_calls_and_nothing_searche
     let calls = calls.lock().unwrap();
     assert!(!calls.iter().any(|(method, params)| searches_a_range(method, params)));
     let methods: Vec<_> = calls[of_pays..].iter().map(|(method, _)| method).collect();
-    assert!(methods.len() <= CALLS_FOR_A_NEW_PAYSLIP, "{} calls: {methods:?}", methods.len());
+    assert!(count(&calls[of_pays..]) <= CALLS_FOR_A_NEW_PAYSLIP, "{} calls: {methods:?}", methods.len());
     assert!(calls[of_pays..].iter().all(|(_, params)| params.to_string().len() <= LARGEST_CALL_BYTES));
 }

@@ -106,7 +106,8 @@ impl<E: DeserializeOwned> Thawed<E> {
     }
 
     pub async fn up(&self, options: &str) -> Client {
-        veilpay(self.dir(), &format!("up {options}")).await.succeeded();
+        let summary = veilpay(self.dir(), &format!("up {options} --json")).await.json();
+        assert_eq!(summary["started_without"], Value::Null);
         Client::connect(network_file::read(&self.dir().join(".veilpay/network.toml")).unwrap()).await.unwrap()
     }
 
@@ -295,6 +296,7 @@ async fn a_released_network_opens_whole_after_all_33_seats_were_replaced() {
         Vec::from_iter(founders.into_iter().map(|founder| (founder, plan.add_newcomer(role).unwrap())))
     });
     let net = plan.start().await.unwrap();
+    assert!(net.absent().is_empty(), "{:?}", net.absent());
     for pairs in operators.chunks(6).chain(key_nodes.chunks(4)) {
         net.replace(pairs).await.unwrap();
     }

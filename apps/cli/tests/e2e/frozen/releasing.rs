@@ -56,6 +56,7 @@ async fn the_key_outlasts_a_restore_to_before_the_release_although_half_its_hold
     plan.is_lasting = true;
     let pairs = [0, 1].map(|seat| (NodeId::key(seat), plan.add_newcomer(Role::Key).unwrap()));
     let net = plan.start().await.unwrap();
+    assert!(net.absent().is_empty(), "{:?}", net.absent());
     let back_up = format!("ledger backup --from {} --to backup", net.network().ledger);
     veilpay(thawed.dir(), &back_up).await.succeeded();
     assert!(!runs_code_for(&net, &[0, 1, 2]).await, "it has not been restored");
