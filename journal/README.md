@@ -607,7 +607,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`decoding-outlasts-its-timeout`](bugs/decoding-outlasts-its-timeout.md) | `timeoutMs` did not end a decoding. |  | Fixed |
 | [`earlier-deposit-is-taken-again`](bugs/earlier-deposit-is-taken-again.md) | a deposit of 0.2.0 was taken again from the firm's next key. | Y7 | Fixed |
 | [`far-key-node-throttles-reads`](bugs/far-key-node-throttles-reads.md) | a key node that was idle but far away was taken for full. |  | Fixed |
-| [`fault-models-are-outdated`](bugs/fault-models-are-outdated.md) | payroll under faults expected bugs that had been fixed. |  | Partly fixed |
+| [`fault-models-are-outdated`](bugs/fault-models-are-outdated.md) | payroll under faults expected bugs that had been fixed. |  | Fixed |
 | [`firm-share-flood`](bugs/firm-share-flood.md) | one worker, or a gateway that replayed, delayed its firm's statements and old values. |  | Fixed |
 | [`fixes-without-a-test`](bugs/fixes-without-a-test.md) | two fixes had no test. |  | Partly fixed |
 | [`flaky-unexplained`](bugs/flaky-unexplained.md) | an upgrade on anvil exited 6, and a spend of the SDK ended unknown. |  | Partly fixed |
@@ -628,7 +628,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`instalments-go-to-a-keyless-wallet`](bugs/instalments-go-to-a-keyless-wallet.md) | a dismissal returned instalments to an address that could not spend them. | N24, N20, N29 | Fixed |
 | [`internal-error-is-taken-for-a-revert`](bugs/internal-error-is-taken-for-a-revert.md) | the SDK took an endpoint's internal error for a revert. |  | Fixed |
 | [`junk-checkpoints-go-first`](bugs/junk-checkpoints-go-first.md) | checkpoints of best-effort work were submitted ahead of a payment's. |  | Fixed |
-| [`key-node-never-ready`](bugs/key-node-never-ready.md) | a key node on anvil was not ready five minutes after its start. |  | No fix is possible while d6 holds |
+| [`key-node-never-ready`](bugs/key-node-never-ready.md) | a key node on anvil was not ready five minutes after its start. |  | Open |
 | [`late-hold-holds-nothing`](bugs/late-hold-holds-nothing.md) | `pay --hold` of payments that were due held nothing. |  | Fixed |
 | [`lost-employer-key`](bugs/lost-employer-key.md) | an officer who loses a plain key strands the firm's treasury. |  | Fixed |
 | [`lost-proof-is-not-fetched`](bugs/lost-proof-is-not-fetched.md) | a running key node did not notice that its proof of a ceremony was gone. |  | Fixed |
@@ -699,7 +699,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`spare-empties-a-key-in-use`](bugs/spare-empties-a-key-in-use.md) | a spare could empty a former key that was in use again. | T2 | Fixed |
 | [`spare-loses-the-years-before-a-gap`](bugs/spare-loses-the-years-before-a-gap.md) | a spare key lacked the years before a long absence. | N19 | Fixed |
 | [`staff-export-reads-two-blocks`](bugs/staff-export-reads-two-blocks.md) | the page's export of the staff mixed two times. |  | Fixed |
-| [`stale-backends-show-the-past`](bugs/stale-backends-show-the-past.md) | an endpoint that had stopped passed for the present. |  | Fixed |
+| [`stale-backends-show-the-past`](bugs/stale-backends-show-the-past.md) | an endpoint that had stopped passed for the present. |  | Partly fixed |
 | [`status-calls-earlier-code-its-own`](bugs/status-calls-earlier-code-its-own.md) | `status` called the contracts of 0.2.0 "this release's code". |  | Fixed |
 | [`strangers-firm`](bugs/strangers-firm.md) | a stranger's firm can pose as a worker's employer. |  | Partly fixed |
 | [`text-without-a-limit`](bugs/text-without-a-limit.md) | an employer could store a note or a profile of any size. |  | Fixed |
@@ -789,7 +789,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`terms-refuses-leavers`](bugs/terms-refuses-leavers.md) | `terms` refused the firm's own list of staff once somebody had left. |  | Fixed |
 | [`testimony-can-be-replayed`](bugs/testimony-can-be-replayed.md) | anyone who had seen key nodes' calls could send them again. |  | Fixed |
 | [`trial-restore-halts-a-lone-ledger`](bugs/trial-restore-halts-a-lone-ledger.md) | key nodes that had tried a restore halted the live ledger for good. |  | Fixed |
-| [`two-wallets-share-one-purse`](bugs/two-wallets-share-one-purse.md) | one signer's wallets had one key for their money. |  | Fixed |
+| [`two-wallets-share-one-purse`](bugs/two-wallets-share-one-purse.md) | one signer's wallets had one key for their money. |  | Partly fixed |
 | [`upgraded-key-nodes-stay-silent`](bugs/upgraded-key-nodes-stay-silent.md) | key nodes that were upgraded before the ledger told it nothing for ten minutes. |  | Fixed |
 | [`payday-uses-up-relayed-calls`](bugs/payday-uses-up-relayed-calls.md) | a third of a firm's 500 workers could not spend their pay without gas. |  | Fixed |
 | [`slow-ledger-answers-no-read`](bugs/slow-ledger-answers-no-read.md) | key nodes behind a slow ledger were ready, and answered no read of an old value. |  | Fixed |
@@ -816,6 +816,12 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`up-remakes-the-replicas-secret`](bugs/up-remakes-the-replicas-secret.md) | `up` silently replaced a missing `ledger-secret.key`. |  | Fixed |
 | [`up-starts-no-reseated-newcomer`](bugs/up-starts-no-reseated-newcomer.md) | after a restore, `up` left out the newcomers whom the key nodes then seated again. |  | Fixed |
 | [`withdrawal-is-no-sign-of-life`](bugs/withdrawal-is-no-sign-of-life.md) | a replaced key that withdrew from its own firm still counted as lost. |  | Fixed |
+| [`collect-mixes-two-wallets`](bugs/collect-mixes-two-wallets.md) | two wallets of one signer still mixed new pay. |  | Fixed |
+| [`pad-scale-panics-without-a-key`](bugs/pad-scale-panics-without-a-key.md) | `up --pad-scale` panicked once an operator's key was gone. |  | Fixed |
+| [`refused-up-upgrades-the-ledger`](bugs/refused-up-upgrades-the-ledger.md) | `up` upgraded a network of 0.1.0, and then refused to start it. |  | Fixed |
+| [`second-restore-upgrades-twice`](bugs/second-restore-upgrades-twice.md) | a second upgrade from 0.1.0 made a confirmed deposit read as zero. |  | Partly fixed |
+| [`signing-fails-and-it-deals`](bugs/signing-fails-and-it-deals.md) | a key node dealt although it had failed to sign the proof. |  | Fixed |
+| [`up-overlooks-a-newcomers-key`](bugs/up-overlooks-a-newcomers-key.md) | `up` exited 0 without a quorum. |  | Fixed |
 
 ## Reads
 
@@ -959,3 +965,4 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [Checks of `4cd33282`, and of the first fixes to it](checks-of-the-first-fixes.md) | 2027-01-09 | |
 | [Checks of `3e2017c4`, and of the later fixes](checks-of-the-later-fixes.md) | 2027-01-09 | |
 | [Checks of `eb69e842`, and of the fixes to the hardest bugs](checks-of-the-hard-fixes.md) | 2027-01-09 | |
+| [Checks of `8d792a18`, and of the last fixes](checks-of-the-last-fixes.md) | 2027-01-09 | |

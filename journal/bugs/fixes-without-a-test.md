@@ -12,4 +12,4 @@
 
 Four later fixes have their tests in `firms/former_keys.rs`, `e2e/clerks/wallets.rs` and `apps/web/test/multisig.test.ts`.
 
-**Still open.** No test shows three changes to the pages' words, such as those for a moved firm's gaps in a statement and in a year to date.
+**Still open.** No test shows three changes to the pages' words, such as those for a moved firm's gaps in a statement and in a year to date. Nor does one hold [balance-warns-the-wrong-people](balance-warns-the-wrong-people.md), [refused-up-upgrades-the-ledger](refused-up-upgrades-the-ledger.md), the command line's half of [one-wallet-has-two-purses](one-wallet-has-two-purses.md), or the keeper's half of [slow-safe-never-creates-a-firm](slow-safe-never-creates-a-firm.md).

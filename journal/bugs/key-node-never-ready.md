@@ -1,6 +1,6 @@
 # key-node-never-ready: a key node on anvil was not ready five minutes after its start
 
-**State:** no fix is possible while D6 holds; the node now says why
+**State:** open. No fix is possible while D6 holds, and the node now says why.
 
 **Found by.** `make test` on `d6b26ddf`, once, while the machine had ten times more work than cores.
 

@@ -20,6 +20,8 @@ All that they can read is the same as after a power cut, from which they must st
 
 Nor can replicas, or a machine with another `--state-dir`, tell [a copy of a fresh restore](copy-of-a-fresh-restore-starts.md) from that restore.
 
+By an independent reading of ab9e607b, a restore that begins while the old ledger still runs passes for a trial, even once the nodes have moved to it. If the old one is then started again at their address, no certificate halts it, where one did before that commit. Key nodes still halt a lone ledger, and nothing halts replicas. A restore's time is also that of its own machine, so a slow clock there can make a trial halt a live ledger until its operator deletes `blocks.outdated`. Neither has been repeated, or has a test.
+
 **Test.** `a_lone_node_refuses_an_old_copy_of_its_folder_until_that_is_restored`, `up_and_down_say_what_is_true_of_a_network_that_is_dead_paused_or_an_old_copy`, the ledger's `certificates.rs`, and `any_one_node_stops_a_ledger_on_an_old_copy_of_its_folder_even_after_its_own_restart`.
 For a move: `a_folder_that_last_ran_elsewhere_starts_only_on_its_operators_word_for_that_folder_and_place`, `a_network_that_has_moved_starts_only_if_its_owner_vouches_for_the_ledger`, and under the checker `an_old_disk_on_another_machine_costs_a_lone_ledger_only_time`.
 Expected to fail, since no other node runs in it: `a_lone_node_refuses_an_old_copy_of_its_whole_machine`.

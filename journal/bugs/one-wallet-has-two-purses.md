@@ -10,4 +10,4 @@
 
 **Fix.** `token` commands refuse the reader of 0.2.0 once the present one has tokens, unless `--shared-key` is given. The pages show each key that holds any.
 
-**Test.** `apps/web/test/multisig.test.ts` holds the page. The refusal was seen only with the script that found the bug.
+**Test.** `apps/web/test/multisig.test.ts` holds the page. The refusal was seen only with the script that found the bug. That script still exits 1, since it reads only the page's first card.

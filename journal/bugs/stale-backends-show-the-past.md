@@ -1,6 +1,6 @@
 # stale-backends-show-the-past: an endpoint that had stopped passed for the present
 
-**State:** fixed, as far as a client can tell
+**State:** partly fixed
 
 **Found by.** A reading of the source and the manual.
 
@@ -13,6 +13,8 @@
 At first they asked only about a final block that was over 20 s old, so a shorter lag went unseen. They now always ask, and go on at the first gateway that is no further than a new block. A firm's pages poll, and keep the 20 s: each open page would otherwise call every gateway every few seconds.
 
 **What no client can see.** A lag that half of the gateways share, or cannot answer for: it then hears nothing that an idle chain would not say. And while the endpoint's head is under 20 s old, a lag that any one gateway shares or denies. That is just what a sound endpoint, one honest gateway and two liars would say, and promise R11 has the client go on then.
+
+**Still open.** An independent review found that argument too wide. Liars may cost time, so a client could wait until the head moves or is 20 s old. The pages' 20 s are a choice too. Neither case has a test.
 
 **Cost.** One call to each gateway for each command, balance and movement, one more read of the final block if that has moved on meanwhile, and 2 s if none answers. A majority of gateways that lie can [delay clients](two-gateways-stop-every-command.md) on a chain with slow finality, and on any chain while no honest one answers.
 
