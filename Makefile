@@ -96,10 +96,11 @@ time-lanes:
 CORES := $(shell nproc)
 SIDE_BY_SIDE := $(shell [ $(CORES) -ge 24 ] && echo -j)
 
-# What starts no network runs beside the build. Nothing is built again (-o) once tests are using it.
+# What starts no network runs beside the build, but for the contracts' tests, which take longer to compile.
+# Nothing is built again (-o) once tests are using it.
 test:
-	$(MAKE) -j -Otarget lint test-contracts test-alerts test-record check-web test-programs
-	$(MAKE) -k $(SIDE_BY_SIDE) -o check-web -o test-programs test-rust test-web
+	$(MAKE) -j -Otarget lint tools test-alerts test-record check-web test-programs
+	$(MAKE) -k $(SIDE_BY_SIDE) -o check-web -o test-programs test-contracts test-rust test-web
 	$(MAKE) $(SIDE_BY_SIDE) -o check-web -o test-programs test-harness test-nginx test-open-bugs
 
 # Clippy links nothing, so naming a libFuzzer that is not there spares it the C++ compiler.

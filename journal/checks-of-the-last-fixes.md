@@ -19,7 +19,7 @@ With the runs below, the records show 70 [promises](../docs/promises.md) kept, 9
 | Payroll under faults, all eight plays, seeds 97003 to 97010 | Passed, with 22,833 commands |
 | Audit 97001, three replicas | **Failed** `answered` (4,338 time-outs) and `named` (1), and missed 1 of 48 spoiled records. Its own thread was always busy, and 4,174 of those reads had enough answers. |
 | Audits 97002 and 97011 | **No verdict.** Both starved in the same way, and were ended. Two profiles showed no hot spot. |
-| The 195 scripts that first showed the bugs of 0.2.0 | 187 no longer show theirs, four of them once their tools were installed. `dismissal-shows-advances` does. Seven cannot set up: five call `fund --restart` or a function that is gone, and two a credit that the token now refuses. |
+| The 195 scripts that first showed the bugs of 0.2.0 | 187 no longer show theirs, four of them once their tools were installed. `dismissal-shows-advances` does. Seven cannot set up: three need `fund --restart` in a firm with a token, and four call contracts in their old form. |
 
 ## Independent tests of the fixes
 
@@ -45,7 +45,7 @@ Two independent reviews read the changes up to `92d43e69`. What is not in this t
 | No test has a key node get ready behind a slow ledger | D6 forbids it |
 | A payslip may read the final block twice | The check of a stopped endpoint. The test does not see whether the block had moved. |
 
-`make test` now runs ten end-to-end tests and five files of TypeScript at once on 32 cores, where it ran eight and four.
+`make test` now runs ten end-to-end tests and five files of TypeScript at once on 32 cores, where it ran eight and four, and compiles the contracts' tests beside them.
 
 ## Suspicions that nobody has followed
 
