@@ -822,6 +822,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`second-restore-upgrades-twice`](bugs/second-restore-upgrades-twice.md) | a second upgrade from 0.1.0 made a confirmed deposit read as zero. |  | Partly fixed |
 | [`signing-fails-and-it-deals`](bugs/signing-fails-and-it-deals.md) | a key node dealt although it had failed to sign the proof. |  | Fixed |
 | [`up-overlooks-a-newcomers-key`](bugs/up-overlooks-a-newcomers-key.md) | `up` exited 0 without a quorum. |  | Fixed |
+| [`value-lacks-its-block`](bugs/value-lacks-its-block.md) | a simulated operator ends with a final value that is in no final block of its store. |  | Open |
 
 ## Reads
 

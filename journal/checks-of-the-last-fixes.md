@@ -55,3 +55,18 @@ Two independent reviews read the changes up to `92d43e69`. What is not in this t
 - An operator's second reading stops at the first block that stays unreadable.
 - `quota set` on a sponsored firm succeeds, though the firm draws on its sponsor.
 - Three costly workbooks took 10.1 to 11.2 s of processor time under load, against a bound of 10.
+
+## After the last fixes
+
+All ran on the code of `7a82817f`, each once, and some beside each other.
+
+| Run | Verdict |
+|---|---|
+| `make test` on a clean clone | Passed in 1,720 s. An earlier run, before the last fixes, failed on a stale mutant and four tests. |
+| Audit 97021, three replicas, on a mostly idle machine | Passed, and caught all 48 spoiled records. Its own thread was still 66 to 100% busy. |
+| `storm`, seed 97031 | No violation. Payslip p99 was 21.93 s. |
+| All five plays of `powercut`, seed 97020 | Passed |
+| The 195 scripts | As above: 187, one and seven |
+| The simulator, from seed 970000 | **Failed** at seed 973533, which ended the 10,000: [value-lacks-its-block](bugs/value-lacks-its-block.md) |
+
+Not run on this code: the audit with one ledger node, payroll under faults, `succession`, `make mutants` and `make conformance`.
