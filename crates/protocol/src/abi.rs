@@ -226,6 +226,13 @@ pub(crate) mod typed {
             Request second;
         }
 
+        struct ReadPermit {
+            address account;
+            bytes32 sessionKey;
+            address app;
+            uint64 expiresAt;
+        }
+
         struct Plaintext {
             bytes32 handle;
             int256 value;

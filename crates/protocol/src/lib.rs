@@ -6,6 +6,7 @@
 
 #[allow(missing_docs, reason = "the contracts describe these")]
 pub mod abi;
+pub mod account;
 mod approval;
 mod block;
 mod bounded;
@@ -23,6 +24,7 @@ mod handle;
 mod handover;
 mod identity;
 mod network;
+pub mod permit;
 mod platform;
 mod program;
 mod program_code;
@@ -30,6 +32,7 @@ mod request;
 pub mod schema;
 #[allow(missing_docs, reason = "a message is described as a whole")]
 pub mod stream;
+pub mod table;
 mod vote;
 #[allow(missing_docs, reason = "a message is described as a whole")]
 pub mod wire;

@@ -1,0 +1,143 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {Entries, Entry} from "../src/lib/Entries.sol";
+import {Restores} from "../src/lib/Restores.sol";
+import {Header, RowProof, Tables} from "../src/lib/Tables.sol";
+import {vm} from "./support/Test.sol";
+
+interface MoreJson {
+    function parseJsonBool(string calldata, string calldata) external pure returns (bool);
+    function parseJsonBytes32Array(string calldata, string calldata)
+        external
+        pure
+        returns (bytes32[] memory);
+    function mockCall(address, bytes calldata, bytes calldata) external;
+}
+
+/// @dev Stands where the vectors' executor does.
+contract TableRules {
+    function handle(Header memory header, uint8 row, uint8 step) external view returns (bytes32) {
+        return Tables.handle(header, row, step);
+    }
+
+    function grants(Header memory header, address account, bytes32 value, RowProof memory proof)
+        external
+        view
+        returns (bool)
+    {
+        return Tables.grants(header, account, value, proof);
+    }
+}
+
+/// @dev The Rust code is held to the same files by `crates/protocol/tests/format_vectors.rs`.
+contract FormatsTest {
+    MoreJson private constant MORE = MoreJson(address(vm));
+    string private json;
+
+    function test_anEntryHasItsHashAndLetsOnlyItsPresentKeysRead() public {
+        json = vm.readFile("../vectors/accounts.json");
+        Entry memory entry = abi.decode(vm.parseJsonBytes(json, ".encoded"), (Entry));
+        vm.assertEq(Entries.hash(entry), vm.parseJsonBytes32(json, ".hash"));
+        vm.etch(Restores.MARK, hex"00");
+        uint256 i;
+        for (; vm.keyExistsJson(json, _at("reads", i, "key")); ++i) {
+            vm.roll(_number("reads", i, "at.block"));
+            vm.warp(_number("reads", i, "at.time"));
+            MORE.mockCall(Restores.MARK, "", abi.encode(_number("reads", i, "at.restoreMark")));
+            (address key, address app) = (_address("reads", i, "key"), _address("reads", i, "app"));
+            bool isReplaced = vm.keyExistsJson(json, _at("reads", i, "at.replacedIn"));
+            uint256 replacedIn = isReplaced ? _number("reads", i, "at.replacedIn") : 0;
+            vm.assertEq(this.letsRead(entry, replacedIn, key, app), _isAllowed(i));
+        }
+        vm.assertEq(i, 14);
+    }
+
+    function test_aTablesHandlesFollowFromItsHeaderAndRows() public {
+        (TableRules rules, Header memory header) = _table();
+        bytes32[] memory leaves = new bytes32[](header.rows);
+        for (uint8 row; row < header.rows; ++row) {
+            bytes32 noteHash = keccak256(vm.parseJsonBytes(json, _at("rows", row, "note")));
+            leaves[row] = Tables.leaf(row, _address("rows", row, "account"), noteHash);
+        }
+        vm.assertEq(Tables.root(leaves), header.rowsRoot);
+        uint256 i;
+        for (; vm.keyExistsJson(json, _at("handles", i, "row")); ++i) {
+            uint8 row = uint8(_number("handles", i, "row"));
+            bytes32 handle = rules.handle(header, row, uint8(_number("handles", i, "step")));
+            vm.assertEq(handle, vm.parseJsonBytes32(json, _at("handles", i, "handle")));
+        }
+        vm.assertEq(i, 8);
+    }
+
+    function test_anAccountReadsOnlyTheGrantedStepsOfItsOwnRows() public {
+        (TableRules rules, Header memory header) = _table();
+        uint256 i;
+        for (; vm.keyExistsJson(json, _at("reads", i, "proof")); ++i) {
+            uint256 row = _number("reads", i, "proof");
+            RowProof memory proof = RowProof(
+                vm.parseJsonBytes32(json, _at("proofs", row, "noteHash")),
+                MORE.parseJsonBytes32Array(json, _at("proofs", row, "path"))
+            );
+            bytes32 value = vm.parseJsonBytes32(json, _at("reads", i, "handle"));
+            address account = _address("reads", i, "account");
+            vm.assertEq(rules.grants(header, account, value, proof), _isAllowed(i));
+        }
+        vm.assertEq(i, 19);
+    }
+
+    /// @dev A call of its own, since the compiler takes the block to be the same within one.
+    function letsRead(Entry memory entry, uint256 replacedIn, address key, address app)
+        external
+        view
+        returns (bool)
+    {
+        return Entries.letsRead(entry, replacedIn, key, app);
+    }
+
+    function _table() private returns (TableRules rules, Header memory header) {
+        json = vm.readFile("../vectors/tables.json");
+        rules = TableRules(vm.parseJsonAddress(json, ".executor"));
+        vm.etch(address(rules), type(TableRules).runtimeCode);
+        vm.chainId(vm.parseJsonUint(json, ".chainId"));
+        header.app = vm.parseJsonAddress(json, ".header.app");
+        header.content = vm.parseJsonBytes32(json, ".header.content");
+        header.label = vm.parseJsonBytes32(json, ".header.label");
+        header.rowsRoot = vm.parseJsonBytes32(json, ".header.rowsRoot");
+        header.rows = uint8(vm.parseJsonUint(json, ".header.rows"));
+        header.rowSteps = uint8(vm.parseJsonUint(json, ".header.rowSteps"));
+        header.shapes = vm.parseJsonBytes(json, ".header.shapes");
+        header.rowGrants = vm.parseJsonUint(json, ".header.rowGrants");
+        header.reader = vm.parseJsonAddress(json, ".header.reader");
+        header.readerGrants = vm.parseJsonUint(json, ".header.readerGrants");
+        header.zeroTests = vm.parseJsonUint(json, ".header.zeroTests");
+    }
+
+    function _isAllowed(uint256 read) private view returns (bool) {
+        return MORE.parseJsonBool(json, _at("reads", read, "isAllowed"));
+    }
+
+    function _number(string memory list, uint256 i, string memory field)
+        private
+        view
+        returns (uint256)
+    {
+        return vm.parseJsonUint(json, _at(list, i, field));
+    }
+
+    function _address(string memory list, uint256 i, string memory field)
+        private
+        view
+        returns (address)
+    {
+        return vm.parseJsonAddress(json, _at(list, i, field));
+    }
+
+    function _at(string memory list, uint256 i, string memory field)
+        private
+        pure
+        returns (string memory)
+    {
+        return string.concat(".", list, "[", vm.toString(i), "].", field);
+    }
+}

@@ -1,0 +1,175 @@
+//! Tables: one program that runs on many rows. A row is the unit of a grant, a vote and a read.
+//!
+//! A table's id hashes its [`Header`], which holds the rule of who reads what. So a row's grant is shown, and never
+//! stored: the header and a Merkle path prove it for any table that a final block has.
+//!
+//! No contract or node uses this format yet. `vectors/tables.json` fixes it.
+
+use alloy_primitives::{Address, B256, Bytes, FixedBytes, U256, keccak256};
+use alloy_sol_types::SolValue;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest as _, Sha256};
+
+use crate::{Digest, Handle, Vote, bounded::at_most};
+
+/// The row of the steps that run once, such as totals. It belongs to no account, and a table has at most this many others.
+pub const FOOTER: u8 = 255;
+/// The bytes of one step in [`Header::shapes`].
+const SHAPE_BYTES: usize = 7;
+const MAX_PATH: usize = 8;
+const ID_BYTES: usize = 23;
+/// Set in a handle's width, where no handle of a single operation has it.
+const IN_TABLE: u8 = 0x80;
+const LEAF: u8 = 0;
+const BRANCH: u8 = 1;
+
+/// The first bytes of all of a table's handles.
+pub type TableId = FixedBytes<ID_BYTES>;
+
+/// All that a table's handles and grants follow from. In a mask, bit `n` stands for step `n`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Header {
+    /// The contract that ran it, and that gives its grants.
+    pub app: Address,
+    /// The hash of its program, operands and inputs.
+    pub content: B256,
+    /// Public, and the app's own. A payroll puts its pay date and period here.
+    pub label: B256,
+    /// See [`rows_root`].
+    pub rows_root: B256,
+    /// Without the footer.
+    pub rows: u8,
+    /// So many of the first steps run in each row. The others are the footer's.
+    pub row_steps: u8,
+    /// For each step, its width and then its bound in six bytes. All rows share them.
+    pub shapes: Bytes,
+    /// What each row's account may read of that row, for ever.
+    pub row_grants: U256,
+    /// An account, such as the employer's.
+    pub reader: Address,
+    /// What that account may read of every row and of the footer, for ever.
+    pub reader_grants: U256,
+    /// Anyone may learn whether these are zero, and no more.
+    pub zero_tests: U256,
+}
+
+/// Whose a row is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Row {
+    /// Its grants are this account's.
+    pub account: Address,
+    /// Bytes that the app has sealed for the account, such as a payslip's named lines. Their length is public.
+    pub note: Bytes,
+}
+
+/// That a row is an account's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct RowProof {
+    /// The hash of [`Row::note`], so that a read need not carry it.
+    pub note_hash: B256,
+    /// The siblings, from the row up to the root.
+    #[serde(deserialize_with = "at_most::<MAX_PATH, _, _>")]
+    pub path: Vec<B256>,
+}
+
+/// A header with its id.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Table {
+    header: Header,
+    id: TableId,
+}
+
+impl Table {
+    /// Any header has an id. The table exists only once `executor` has run it.
+    pub fn new(chain_id: u64, executor: Address, header: Header) -> Self {
+        let Header { app, content, label, rows_root, row_grants, reader, reader_grants, zero_tests, .. } =
+            header;
+        let (rows, row_steps) = (u16::from(header.rows), u16::from(header.row_steps));
+        let fields = (
+            (chain_id, executor, app, content, label, rows_root),
+            (rows, row_steps, keccak256(&header.shapes), row_grants, reader, reader_grants, zero_tests),
+        );
+        Self { id: TableId::from_slice(&keccak256(fields.abi_encode())[..ID_BYTES]), header }
+    }
+
+    /// The first 23 bytes of the hash of the chain, the executor and the header.
+    pub fn id(&self) -> TableId {
+        self.id
+    }
+
+    /// The id, the row, the step, the width with its top bit set, and the bound. `None` if that row lacks that step.
+    pub fn handle(&self, row: u8, step: u8) -> Option<Handle> {
+        let Header { rows, row_steps, ref shapes, .. } = self.header;
+        let runs = if step < row_steps { row < rows } else { row == FOOTER };
+        let shape = shapes.as_chunks::<SHAPE_BYTES>().0.get(usize::from(step)).filter(|_| runs)?;
+        let mut word = self.name_of(row).0;
+        word[ID_BYTES + 1] = step;
+        word[ID_BYTES + 2..].copy_from_slice(shape);
+        word[ID_BYTES + 2] |= IN_TABLE;
+        Some(Handle(word))
+    }
+
+    /// Whether the rule lets `account` read `handle`. The table's reader needs no proof.
+    pub fn grants(&self, account: Address, handle: Handle, proof: Option<&RowProof>) -> bool {
+        let (row, step, header) = (handle.0[ID_BYTES], handle.0[ID_BYTES + 1], &self.header);
+        let owns_row = |proof: &RowProof| {
+            let bottom = leaf(row, account, proof.note_hash);
+            row != FOOTER && proof.path.iter().copied().fold(bottom, branch) == header.rows_root
+        };
+        self.handle(row, step) == Some(handle)
+            && (account == header.reader && header.reader_grants.bit(step.into())
+                || header.row_grants.bit(step.into()) && proof.is_some_and(owns_row))
+    }
+
+    /// All of a row's handles that anybody may read or test, in the order of their steps.
+    pub fn list(&self, row: u8) -> impl Iterator<Item = Handle> {
+        let shown = self.header.row_grants | self.header.reader_grants | self.header.zero_tests;
+        (0..=u8::MAX)
+            .filter(move |&step| shown.bit(step.into()))
+            .filter_map(move |step| self.handle(row, step))
+    }
+
+    /// One vote for a row's whole [list](Self::list), whose ciphertexts have these digests.
+    pub fn vote(&self, row: u8, digests: &[Digest]) -> Vote {
+        let handle = self.name_of(row);
+        let start = Sha256::new_with_prefix("veilpay/row/v1").chain_update(handle.0);
+        let hash = digests.iter().fold(start, |hash, digest| hash.chain_update(digest.0));
+        Vote { handle, digest: Digest(B256::new(hash.finalize().into())) }
+    }
+
+    /// Its width is zero, so it is no value's handle.
+    fn name_of(&self, row: u8) -> Handle {
+        Handle(B256::right_padding_from(&[self.id.as_slice(), &[row]].concat()))
+    }
+}
+
+/// The root of a Merkle tree whose pairs are hashed in sorted order, and whose odd nodes move up. Zero for no rows.
+pub fn rows_root(rows: &[Row]) -> B256 {
+    levels(rows).last().and_then(|top| top.first().copied()).unwrap_or_default()
+}
+
+/// `None` if there is no such row.
+pub fn prove_row(rows: &[Row], row: u8) -> Option<RowProof> {
+    let index = usize::from(row);
+    let note_hash = keccak256(&rows.get(index)?.note);
+    let sibling = |(height, level): (usize, Vec<B256>)| level.get((index >> height) ^ 1).copied();
+    Some(RowProof { note_hash, path: levels(rows).enumerate().filter_map(sibling).collect() })
+}
+
+fn levels(rows: &[Row]) -> impl Iterator<Item = Vec<B256>> {
+    let leaves = (0..FOOTER).zip(rows).map(|(index, row)| leaf(index, row.account, keccak256(&row.note)));
+    std::iter::successors(Some(leaves.collect()), |level: &Vec<B256>| {
+        (level.len() > 1)
+            .then(|| level.chunks(2).filter_map(|it| it.iter().copied().reduce(branch)).collect())
+    })
+}
+
+fn leaf(row: u8, account: Address, note_hash: B256) -> B256 {
+    keccak256([&[LEAF, row], account.as_slice(), note_hash.as_slice()].concat())
+}
+
+fn branch(a: B256, b: B256) -> B256 {
+    keccak256([&[BRANCH], a.min(b).as_slice(), a.max(b).as_slice()].concat())
+}

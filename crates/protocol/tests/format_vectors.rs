@@ -1,0 +1,88 @@
+//! Accounts, permits and tables, against the vectors that `sdk/test/formats.test.ts` makes.
+
+use alloy_primitives::{Address, B256};
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use veilpay_protocol::account::Entry;
+use veilpay_protocol::permit::SignedPermit;
+use veilpay_protocol::table::{Header, Row, RowProof, Table, TableId, prove_row, rows_root};
+use veilpay_protocol::{Contracts, Digest, Handle, Network, Vote};
+
+const ACCOUNTS: &str = include_str!("../../../vectors/accounts.json");
+const TABLES: &str = include_str!("../../../vectors/tables.json");
+
+fn get<T: DeserializeOwned>(value: &Value, field: &str) -> T {
+    serde_json::from_str(&value[field].to_string()).unwrap()
+}
+
+fn table() -> (Value, Table) {
+    let file: Value = serde_json::from_str(TABLES).unwrap();
+    let table = Table::new(get(&file, "chainId"), get(&file, "executor"), get(&file, "header"));
+    (file, table)
+}
+
+#[test]
+fn an_entry_has_its_hash_and_lets_only_its_present_keys_read() {
+    let file: Value = serde_json::from_str(ACCOUNTS).unwrap();
+    let entry: Entry = get(&file, "entry");
+    assert_eq!(entry.hash(), get::<B256>(&file, "hash"));
+    for read in get::<Vec<Value>>(&file, "reads") {
+        let (key, app, at) = (get(&read, "key"), get(&read, "app"), get(&read, "at"));
+        assert_eq!(entry.lets_read(key, app, at), read["isAllowed"], "{read}");
+        let account: Address = get(&file, "account");
+        assert_eq!(Entry::implied(account).lets_read(key, app, at), key == account, "{read}");
+    }
+}
+
+#[test]
+fn a_permit_counts_for_one_hour_one_account_and_one_network() {
+    let file: Value = serde_json::from_str(ACCOUNTS).unwrap();
+    let contracts = Contracts { committees: get(&file, "committees"), ..Contracts::default() };
+    let network = Network { chain_id: get(&file, "chainId"), contracts, ..Network::default() };
+    for it in get::<Vec<Value>>(&file, "permits") {
+        let signed: SignedPermit = get(&it, "signed");
+        let session = signed.session(&network).unwrap();
+        let is_allowed =
+            session.may_read(get(&file, "account"), &get(&file, "entry"), get(&it, "app"), get(&it, "at"));
+        assert_eq!(is_allowed, it["isAllowed"], "{it}");
+        assert!(!is_allowed || signed.permit.id(&network) == get::<B256>(&it, "id"));
+    }
+}
+
+#[test]
+fn a_tables_handles_follow_from_its_header_and_rows() {
+    let (file, table) = table();
+    let rows: Vec<Row> = get(&file, "rows");
+    assert_eq!(table.id(), get::<TableId>(&file, "id"));
+    assert_eq!(rows_root(&rows), get::<Header>(&file, "header").rows_root);
+    let proofs: Vec<_> = (0..=u8::MAX).filter_map(|row| prove_row(&rows, row)).collect();
+    assert_eq!(proofs, get::<Vec<RowProof>>(&file, "proofs"));
+    for it in get::<Vec<Value>>(&file, "handles") {
+        let handle = table.handle(get(&it, "row"), get(&it, "step"));
+        assert_eq!(handle.map_or(B256::ZERO, B256::from), get::<B256>(&it, "handle"), "{it}");
+    }
+}
+
+#[test]
+fn an_account_reads_only_the_granted_steps_of_its_own_rows() {
+    let (file, table) = table();
+    let proofs: Vec<RowProof> = get(&file, "proofs");
+    for it in get::<Vec<Value>>(&file, "reads") {
+        let proof = &proofs[get::<usize>(&it, "proof")];
+        assert_eq!(
+            table.grants(get(&it, "account"), get(&it, "handle"), Some(proof)),
+            it["isAllowed"],
+            "{it}"
+        );
+    }
+}
+
+#[test]
+fn one_vote_covers_all_that_can_be_read_of_a_row() {
+    let (file, table) = table();
+    for it in get::<Vec<Value>>(&file, "votes") {
+        assert_eq!(Vec::from_iter(table.list(get(&it, "row"))), get::<Vec<Handle>>(&it, "list"));
+        let vote = table.vote(get(&it, "row"), &get::<Vec<Digest>>(&it, "digests"));
+        assert_eq!(vote, Vote { handle: get(&it, "handle"), digest: get(&it, "digest") });
+    }
+}
