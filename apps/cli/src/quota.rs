@@ -129,6 +129,30 @@ impl fmt::Display for Standing {
     }
 }
 
+/// What `set` has left an account.
+#[derive(Serialize)]
+struct Granted {
+    #[serde(flatten)]
+    own: Quota,
+    /// The sponsor's quota, if that pays for the account's work in place of its own.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    draws_on: Option<Quota>,
+}
+
+impl fmt::Display for Granted {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.draws_on {
+            None => write!(f, "{}", self.own),
+            Some(paying) => write!(
+                f,
+                "{} does not draw on its own quota, but on that of its sponsor, which is unchanged. To limit it, \
+                 set the quota of {}.\n{paying}",
+                self.own.sponsor, paying.sponsor
+            ),
+        }
+    }
+}
+
 pub async fn run(command: Command, output: Output) -> Result<()> {
     match command {
         Command::Show(Subject { account, network }) => {
@@ -164,7 +188,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::Set { sponsor, capacity, refill, signer } => {
             let bucket = Bucket { capacity_ms: capacity, refill_ms_per_s: refill };
             let quotas = signer.transact(true, output, |quotas| quotas.set_quota(sponsor, bucket)).await?;
-            output.result(&quotas.of(sponsor).await.map_err(|error| Error::from(error).after_change())?)
+            output.result(&granted(&quotas, sponsor).await.map_err(Error::after_change)?)
         }
         Command::Prices { add, mul, input, signer } => {
             let prices = Prices { add_ms: add, mul_ms: mul, input_ms: input };
@@ -210,6 +234,11 @@ async fn connect(network: &Network, timeout_s: u64) -> Result<Quotas> {
 async fn standing(quotas: &Quotas, account: Address) -> Result<Standing, Error> {
     let (quota, prices) = tokio::try_join!(quotas.paying_for(account), quotas.prices())?;
     Ok(Standing { quota, prices })
+}
+
+async fn granted(quotas: &Quotas, account: Address) -> Result<Granted, Error> {
+    let (own, paying) = tokio::try_join!(quotas.of(account), quotas.paying_for(account))?;
+    Ok(Granted { own, draws_on: paying.filter(|it| it.sponsor != account) })
 }
 
 async fn wait_for<T>(finality: impl Future<Output = T>, timeout_s: u64, output: Output) -> Result<T> {

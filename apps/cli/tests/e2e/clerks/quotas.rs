@@ -39,6 +39,12 @@ async fn a_file_that_exceeds_the_quota_is_warned_of_and_then_done_in_full() {
     let again = desk.boss(pay).await;
     assert_eq!((again.code, again.stderr.as_str()), (0, ""), "nobody is left to pay, so there is no warning");
 
+    let line =
+        format!("quota set {} --capacity 0 --refill 0 {AS_REGISTRAR} --network network.toml", desk.payroll);
+    let said = veilpay(desk.net.plan().dir(), &line).await.succeeded();
+    assert!(said.contains(&format!("set the quota of {}", desk.party("boss"))), "{said}");
+    assert!(!said.contains("has no quota"), "the firm still draws on its sponsor's: {said}");
+
     let parent = desk.party("parent");
     desk.net.fund(&[parent]).await.unwrap();
     desk.boss(&format!("sponsor {parent}")).await.succeeded();
