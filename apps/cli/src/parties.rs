@@ -40,19 +40,30 @@ pub struct KeygenArgs {
     /// secret, and kept there and beside it
     #[arg(long, value_name = "DIR", conflicts_with = "address")]
     backup: Option<PathBuf>,
+    /// For a founding key node with no such folder. Whoever steals this secret then gets its share of every epoch
+    #[arg(long, conflicts_with_all = ["address", "backup"])]
+    decline_backup: bool,
 }
 
 /// What a party hands to whoever writes the committee file.
 #[derive(Serialize)]
 struct PublicHalf {
     address: Address,
-    sealing_key: B256,
+    /// Only for a founding key node, which has to choose how its dealing key is kept.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    sealing_key: Option<B256>,
 }
 
 impl fmt::Display for PublicHalf {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "address = \"{}\"", self.address)?;
-        writeln!(f, "sealing_key = \"{}\"  # for key nodes only", self.sealing_key)
+        match self.sealing_key {
+            Some(key) => writeln!(f, "sealing_key = \"{key}\""),
+            None => writeln!(
+                f,
+                "# A founding key node also needs a sealing_key: add --backup DIR, or --decline-backup."
+            ),
+        }
     }
 }
 
@@ -61,7 +72,9 @@ pub fn keygen(args: KeygenArgs, output: Output) -> Result<()> {
     if args.address {
         return output.result(&identity.address());
     }
-    let sealing_key = veilpay_keynode::founding_key(&identity, &args.key, args.backup.as_deref())?;
+    let sealing_key = (args.backup.is_some() || args.decline_backup)
+        .then(|| veilpay_keynode::founding_key(&identity, &args.key, args.backup.as_deref()))
+        .transpose()?;
     output.result(&PublicHalf { address: identity.address(), sealing_key })
 }
 
@@ -112,7 +125,7 @@ pub async fn deploy(args: DeployArgs, output: Output) -> Result<()> {
             committee.key_nodes.iter().find(|node| !is_dealing_key(node))
         {
             anyhow::bail!(
-                "the `sealing_key` of {address} is not one that this release's `veilpay keygen` prints"
+                "the `sealing_key` of {address} is not one that this release's `veilpay keygen --backup` prints"
             );
         }
         anyhow::ensure!(!args.out.exists(), "{} exists, and may describe a live network", args.out.display());

@@ -18,11 +18,15 @@ pub struct NodeConfig {
     pub network: PathBuf,
     /// The identity key, the only thing that a node cannot rebuild.
     pub identity: PathBuf,
-    // Off by default. Gain: a key node's stolen disk holds no share of an epoch that ended over 30 days ago. Why off:
-    // it takes a second disk, and without one the identity key alone brings a node back. Turn on: at any key node that
-    // has such a disk. See journal/changing-committees.md.
     /// A folder on another disk. With it a key node makes a fresh dealing key for each epoch, and keeps a copy there.
+    /// Its stolen disk then holds no share of an epoch that ended over 30 days ago.
     pub backup: Option<PathBuf>,
+    // Off by default. Gain: the identity key alone brings a key node back, with no second disk. Why off: that key then
+    // opens the node's share of every epoch. Turn on: only on a network for trials. See
+    // journal/bugs/identity-key-is-a-share.md.
+    /// Lets a key node run without a `backup`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub decline_backup: bool,
     /// The data folder. It is created if it is missing.
     pub data: PathBuf,
     /// The node's one port.
@@ -110,6 +114,7 @@ impl NodeConfig {
             listen,
             url: None,
             backup: None,
+            decline_backup: false,
             ledger: None,
             io_threads: None,
             ca: None,

@@ -73,6 +73,8 @@ pub(crate) fn configure(plan: &Plan, node: &NodePlan, network: &Network) -> Resu
     let detour = node.ledger_url.as_ref().or_else(|| node.peer_urls.get(&NodeId::LEDGER));
     let required = (node.id.role == Role::Key).then(|| network.ledger.clone());
     config.ledger = detour.cloned().or(config.ledger).or(required);
+    // All of a local network's keys are on one disk.
+    config.decline_backup = node.id.role == Role::Key;
     config.tls = node.tls.clone().or(config.tls);
     if plan.is_newcomer(node.id) {
         config.url = Some(node.url.clone());

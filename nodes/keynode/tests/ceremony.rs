@@ -20,9 +20,9 @@ use veilpay_chain::{Rpc, Sender, Tag, Tx, Watcher};
 use veilpay_ledger::{Args, Fate, Ledger};
 use veilpay_localnet::changes::{KEY_NODE, approve};
 use veilpay_localnet::deployment::{CommitteeFile, deploy, first_dealing_key};
-use veilpay_node::{Context, NodeConfig, identity_file, network_file};
+use veilpay_node::{BadConfig, Context, NodeConfig, identity_file, network_file};
 use veilpay_protocol::abi::Committees::{
-    Ceremony, Change, ceremonyOfCall, dealCall, dealingOfCall, endorsementOfCall, publicKeysCall,
+    Ceremony, Change, cardOfCall, ceremonyOfCall, dealCall, dealingOfCall, endorsementOfCall, publicKeysCall,
 };
 use veilpay_protocol::{B256, BlockId, Digest, GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo};
 
@@ -97,8 +97,12 @@ impl Site {
     }
 
     fn start(&self, index: usize) -> Running {
+        self.start_with(index, |config| config)
+    }
+
+    fn start_with(&self, index: usize, adjust: impl FnOnce(NodeConfig) -> NodeConfig) -> Running {
         let config = NodeConfig::new(self.dir.path().join("network.toml"), ([127, 0, 0, 1], 0).into());
-        let config = NodeConfig { ledger: Some(self.network.ledger.clone()), ..config };
+        let config = adjust(NodeConfig { ledger: Some(self.network.ledger.clone()), ..config });
         config.write(&self.folder(index).join("node.toml")).unwrap();
         let ctx = Context::load(&self.folder(index).join("node.toml"), "keynode").unwrap();
         Running { task: tokio::spawn(veilpay_keynode::run(ctx.clone())), ctx }
@@ -434,4 +438,21 @@ async fn a_flipped_bit_in_the_block_that_a_node_saw_finalized_raises_no_alarm() 
     eventually("the node is ready or stops", async || node.ctx.is_ready() || node.task.is_finished()).await;
     assert!(node.ctx.alarm().is_none(), "it blames the ledger for its own disk");
     assert!(node.ctx.is_ready());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_newcomer_without_a_backup_registers_no_key_until_its_owner_declines_one() {
+    let (site, index) = (Site::new().await, KEY_NODES);
+    fs::create_dir_all(site.folder(index)).unwrap();
+    identity_file::write(&site.folder(index).join("identity.key"), &identity(index)).unwrap();
+    let refusal = site.start(index).task.await.unwrap().unwrap_err();
+    assert!(refusal.is::<BadConfig>() && format!("{refusal:#}").contains("set `backup`"), "{refusal:#}");
+
+    let _node = site.start_with(index, |config| NodeConfig { decline_backup: true, ..config });
+    let (committees, account) = (site.network.contracts.committees, identity(index).address());
+    eventually("it registers the key of its identity", async || {
+        let card = site.watcher.rpc().call(committees, &cardOfCall { account }, Tag::Latest).await;
+        card.unwrap().dealingKey == first_dealing_key(&identity(index))
+    })
+    .await;
 }

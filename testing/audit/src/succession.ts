@@ -16,7 +16,7 @@ async function succeed({ dir, url }: Member) {
   rmSync(join(dir, 'identity.key'))
   await veilpay(dir, 'keygen', 'identity.key')
   const config = join(dir, 'node.toml')
-  writeFileSync(config, `url = "${url}"\n${readFileSync(config, 'utf8')}`)
+  writeFileSync(config, `url = "${url}"\ndecline_backup = true\n${readFileSync(config, 'utf8')}`)
   return `${old}=${accountOf(dir).address}`
 }
 

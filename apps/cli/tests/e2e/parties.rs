@@ -56,7 +56,9 @@ impl Party {
         fs::write(self.dir.join("tls.pem"), certificate.unwrap().pem()).unwrap();
         fs::write(self.dir.join("ca.pem"), authority.pem()).unwrap();
 
-        let mut public = veilpay(&self.dir, "keygen identity.key --json").await.json();
+        let unasked = veilpay(&self.dir, "keygen identity.key --json").await.json();
+        assert!(unasked.get("sealing_key").is_none(), "a founder has to choose: {unasked}");
+        let mut public = veilpay(&self.dir, "keygen identity.key --decline-backup --json").await.json();
         if self.has_backup() {
             fs::create_dir(self.dir.join("backup")).unwrap();
             let apart = veilpay(&self.dir, "keygen identity.key --backup backup --json").await.json();

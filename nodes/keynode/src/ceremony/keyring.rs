@@ -8,7 +8,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use parking_lot::Mutex;
 use veilpay_cipher::DealingKey;
 use veilpay_node::{Context, identity_file};
@@ -40,6 +40,20 @@ pub fn founding_key(identity: &Identity, file: &Path, backup: Option<&Path>) -> 
         Some(secret) => keyring.write_to_both(&secret),
         None => Ok(keyring.first.public().into()),
     }
+}
+
+/// A node gets shares for the key that follows from its identity only if its owner has chosen so: in `node.toml`, or as
+/// a founder, with the key that it gave for the committee file.
+pub fn check_backup_choice(ctx: &Context) -> Result<()> {
+    let (config, of_identity) = (ctx.config(), B256::new(key_of(&ctx.identity).public()));
+    let has_founded_without =
+        ctx.network.as_deployed().key_nodes.iter().any(|founder| founder.sealing_key == of_identity);
+    ensure!(
+        config.backup.is_some() || config.decline_backup || has_founded_without,
+        "set `backup` in node.toml to a folder on another disk. Without one, whoever steals the identity key gets \
+         this node's share of every epoch; to accept that, set `decline_backup = true`"
+    );
+    Ok(())
 }
 
 impl Keyring {
@@ -209,10 +223,9 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the identity alone opens it")] // Known issue: identity-key-is-a-share
     fn a_thief_of_the_identity_key_gets_no_share_of_a_past_epoch() {
         let [home, elsewhere] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let past = keyring(home.path(), None).next(B256::ZERO, None).unwrap();
+        let past = keyring(home.path(), Some("backup")).next(B256::ZERO, None).unwrap();
         assert!(keyring(elsewhere.path(), None).find(past).is_none(), "the identity alone opens it");
     }
 

@@ -32,7 +32,7 @@ use contract::Contract;
 use dealings::Dealings;
 use handovers::Handovers;
 use keyring::Keyring;
-pub use keyring::founding_key;
+pub use keyring::{check_backup_choice, founding_key};
 pub use registration::KeyTrouble;
 use registration::Registration;
 

@@ -50,6 +50,7 @@ pub async fn run(ctx: Context) -> Result<()> {
     let mut bounds: Bounds = ctx.settings()?;
     bounds.cores = bounds.cores.or_else(|| std::thread::available_parallelism().ok()?.try_into().ok());
     let rpc = own_ledger(&ctx).context(BadConfig)?.with_timeout(CALL_TIMEOUT);
+    ceremony::check_backup_choice(&ctx).context(BadConfig)?;
     let ((on_key, key), trouble) = (oneshot::channel(), ceremony::KeyTrouble::default());
     let committee = async {
         wait_until_verified(&rpc, &ctx.network).await?;

@@ -58,7 +58,7 @@ export async function deploy(
   const natsUrl = (index: number) => `nats://${host}:${must(servers[index]).port}`
   const run = (...args: string[]) => veilpay(root, ...args)
   const keygen = async (dir: string) =>
-    JSON.parse(await run('keygen', join(dir, 'identity.key'), '--json'))
+    JSON.parse(await run('keygen', join(dir, 'identity.key'), '--decline-backup', '--json'))
 
   const firstSeat = must(ledgers[0])
   const funded = [(await keygen(root)).address, registrar, ...users].join()
