@@ -6,7 +6,7 @@ SEED ?= 4101
 
 export PATH := $(CURDIR)/.tools/bin:$(CURDIR)/bin:$(PATH)
 
-.PHONY: build dist demo bench bench-pages bench-ledger conformance bench-operator bench-gateway fuzz fuzz-lanes time-lanes mutants audit payroll-under-faults powercut test test-programs check-web lint test-rust test-contracts test-alerts test-record test-web test-harness test-nginx test-open-bugs openapi programs pages tools
+.PHONY: build dist demo bench bench-pages bench-ledger conformance bench-operator bench-gateway fuzz fuzz-lanes time-lanes mutants audit payroll-under-faults powercut test test-stages test-faults test-programs check-web lint test-rust test-contracts test-alerts test-record test-web test-harness test-nginx test-open-bugs openapi programs pages tools
 
 # bin/veilpay with the pages in it, and bin/veilpay-lab.
 build: pages
@@ -96,19 +96,34 @@ time-lanes:
 CORES := $(shell nproc)
 SIDE_BY_SIDE := $(shell [ $(CORES) -ge 24 ] && echo -j)
 
-# What starts no network runs beside the build, but for the contracts' tests, which take longer to compile.
-# Nothing is built again (-o) once tests are using it.
-test:
-	$(MAKE) -j -Otarget lint tools test-alerts test-record check-web test-programs
-	$(MAKE) -k $(SIDE_BY_SIDE) -o check-web -o test-programs test-contracts test-rust test-web
-	$(MAKE) $(SIDE_BY_SIDE) -o check-web -o test-programs test-harness test-nginx test-open-bugs
+# Three stages, each of which starts when the one before has ended. The contracts' tests take one core for as long as the
+# first two, so they run beside them all. Fault tests need quick nodes, so they have the machine to themselves.
+TIMES := target/test-times.txt
+test: tools
+	@mkdir -p target && : >$(TIMES)
+	@tools/timed.sh $(TIMES) "all of it" $(MAKE) -k $(SIDE_BY_SIDE) timed-test-contracts test-stages; \
+		code=$$?; echo; cat $(TIMES); exit $$code
 
-# Clippy links nothing, so naming a libFuzzer that is not there spares it the C++ compiler.
+test-stages:
+	$(MAKE) -j -Otarget $(addprefix timed-,lint test-alerts test-record check-web test-programs)
+	$(MAKE) -k BUILT="-o check-web -o test-programs" \
+		$(SIDE_BY_SIDE) $(addprefix timed-,test-rust test-web test-harness test-nginx test-open-bugs); \
+		code=$$?; $(MAKE) timed-test-faults && exit $$code
+
+# Nothing is built again (-o) once tests are using it.
+timed-%:
+	@tools/timed.sh $(TIMES) $* $(MAKE) $(BUILT) $*
+
+# Clippy links nothing, so naming a libFuzzer that is not there spares it the C++ compiler. In a folder of its own it
+# does not wait for the build.
 lint:
 	cargo fmt --all --check
-	CUSTOM_LIBFUZZER_PATH=target/libnone.a cargo clippy --locked --workspace --all-targets --features veilpay-fuzz/libfuzzer -- -D warnings
+	CUSTOM_LIBFUZZER_PATH=target/libnone.a cargo clippy --locked --workspace --all-targets --target-dir target/lint \
+		--features veilpay-fuzz/libfuzzer -- -D warnings
 	testing/mutants/run.sh --check
 	tools/lint-python.sh
+	tools/lint-shell.sh
+	tools/lint-dependencies.sh
 	tools/check_links.py
 	tools/wasm.sh --check
 
@@ -125,14 +140,22 @@ test-record:
 	gzip -dc testing/payroll-under-faults/misblamed.json.gz | testing/payroll-under-faults/main.py /dev/stdin | grep '^kept *absent'
 
 # Many tests start a network of their own, so either runner is told how many to run at once.
-test-rust: tools
 ifneq ($(shell command -v cargo-nextest),)
-	cargo nextest run --locked --workspace --no-fail-fast
+FAULTS := kind(test) & package(/veilpay-(adversary|cli|lab)$$/) & not binary_id(veilpay-cli::e2e)
+test-rust: tools
+	cargo nextest run --locked --workspace --no-fail-fast -E 'not ($(FAULTS))'
 	for kind in 0 avx2 avx512; do VEILPAY_LANES=$$kind cargo nextest run --locked --workspace -E 'package(veilpay-cipher)' || exit; done
 	cargo test --locked --workspace --doc
+
+test-faults: tools
+	cargo nextest run --locked --workspace --no-fail-fast -E '$(FAULTS)'
 else
+test-rust: tools
 	cargo test --locked --workspace --no-fail-fast -- --test-threads=$$(( ($(CORES) + 7) / 8 ))
 	for kind in 0 avx2 avx512; do VEILPAY_LANES=$$kind cargo test --locked -p veilpay-cipher || exit; done
+
+test-faults:
+	@echo "Without cargo-nextest, test-rust runs the fault tests too."
 endif
 
 # With the same flags as the Rust tests, so that nothing is compiled twice.

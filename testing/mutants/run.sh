@@ -17,7 +17,7 @@ builders=${BUILDERS:-$(((jobs + 1) / 2))}
 names=("$@")
 # By the first folder that each changes, so that undoing one bug and planting the next compile the same crates.
 by_folder() { grep '^+++ ' testing/mutants/*.patch | sort -t: -k2 | awk -F'[/.]' '!seen[$3]++ { print $3 }' | tac; }
-((${#names[@]})) || names=(unpatched $(by_folder))
+((${#names[@]})) || mapfile -t names < <(echo unpatched; by_folder)
 
 # Before the first long build: a patch that the source has outgrown must be written anew.
 for patch in testing/mutants/*.patch; do
@@ -44,8 +44,10 @@ enter_copy() {
     if [[ ! -d $built && -d target/debug/deps ]]; then
         mkdir -p "$built"/{.fingerprint,build,deps}
         for folder in .fingerprint build deps; do
+            how=-a
+            [[ $folder != deps ]] || how=-al
             find target/debug/$folder -mindepth 1 -maxdepth 1 ! -name '*veilpay*' \
-                -exec cp -a $([[ $folder != deps ]] || echo --link) -t "$built/$folder" {} +
+                -exec cp $how -t "$built/$folder" {} +
         done
     fi
     cd "$source"
