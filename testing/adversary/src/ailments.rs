@@ -39,6 +39,7 @@ impl Ailments {
         conduct.stall = self.has(FaultKind::Stall) && !self.is_down() && !self.is_paused();
         conduct.pester = self.has(FaultKind::Pester) && self.can_call();
         conduct.slow = self.has(FaultKind::Slow);
+        conduct.late = self.has(FaultKind::Late);
         conduct.cut = self.has(FaultKind::Cut);
         conduct.freeze = self.has(FaultKind::Freeze);
     }

@@ -16,6 +16,7 @@ pub struct Conduct {
     pub pester: bool,
     pub spam: bool,
     pub slow: bool,
+    pub late: bool,
     pub cut: bool,
     pub freeze: bool,
 }

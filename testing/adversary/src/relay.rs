@@ -114,7 +114,7 @@ async fn send(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, link: Link, switch:
             if link == Link::OperatorToLedger && conduct.is_hostile() {
                 muzzle.apply(&mut buffer);
             }
-            line.send((slow::arrival(conduct), buffer.clone())).await.map_err(io::Error::other)?;
+            line.send((slow::arrival(conduct, link), buffer.clone())).await.map_err(io::Error::other)?;
             buffer.clear();
         }
         Ok(())

@@ -237,5 +237,5 @@ fn withholds(kinds: &[FaultKind]) -> bool {
 }
 
 pub fn loses_packets(kinds: &[FaultKind]) -> bool {
-    kinds.iter().any(|kind| matches!(kind, FaultKind::Cut | FaultKind::Slow))
+    kinds.iter().any(|kind| matches!(kind, FaultKind::Cut | FaultKind::Slow | FaultKind::Late))
 }

@@ -77,6 +77,7 @@ pub enum Behaviour {
     Pester,
     Spam,
     Slow,
+    Late,
     Cut,
 }
 
@@ -90,6 +91,7 @@ impl Behaviour {
             Self::Stall => FaultKind::Stall,
             Self::Pester => FaultKind::Pester,
             Self::Slow => FaultKind::Slow,
+            Self::Late => FaultKind::Late,
             Self::Cut => FaultKind::Cut,
             Self::Spam => return None,
         })
@@ -120,10 +122,11 @@ pub async fn run_front(args: FrontArgs, shutdown: CancellationToken) -> Result<(
         pester: has(Behaviour::Pester) && !has(Behaviour::Cut),
         spam: has(Behaviour::Spam),
         slow: has(Behaviour::Slow),
+        late: has(Behaviour::Late),
         cut: has(Behaviour::Cut),
         freeze: false,
     };
-    let (switch, needs_relay) = (Switch::default(), bad.slow || bad.cut);
+    let (switch, needs_relay) = (Switch::default(), bad.slow || bad.late || bad.cut);
     let mut pestering = JoinSet::new();
     if bad.pester {
         let (prepared, calls) = watch::channel(Calls::default());

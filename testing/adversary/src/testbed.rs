@@ -24,6 +24,7 @@ pub struct Testbed {
     witness: Mutex<Option<Witness>>,
     schedule: Mutex<JoinSet<Result<()>>>,
     handovers: Vec<Handover>,
+    spares: Vec<NodeId>,
 }
 
 impl Testbed {
@@ -50,7 +51,16 @@ impl Testbed {
         }
         let mut plan = Plan::new(dir, options)?;
         let handovers = succession::plan(scenario, &mut plan)?;
-        Ok(Self { handovers, ..Self::launch(plan, exposure, scenario.pad, recorder).await? })
+        let spares =
+            (0..scenario.spares).map(|_| plan.add_newcomer(Role::Operator)).collect::<Result<_>>()?;
+        let testbed =
+            Self { handovers, spares, ..Self::launch(plan, exposure, scenario.pad, recorder).await? };
+        // They compute nothing of set-up, so their pad is on from the start.
+        for &spare in &testbed.spares {
+            testbed.net().set_pad(spare.index, scenario.pad)?;
+            testbed.net().start(spare)?;
+        }
+        Ok(testbed)
     }
 
     /// Starts any planned network, for faults that are inflicted by hand through the [`Saboteur`].
@@ -72,11 +82,17 @@ impl Testbed {
             witness: Mutex::new(Some(witness)),
             schedule: Mutex::default(),
             handovers: Vec::new(),
+            spares: Vec::new(),
         })
     }
 
     pub fn net(&self) -> &Localnet {
         &self.saboteur.net
+    }
+
+    /// The operators that run without a seat.
+    pub fn spares(&self) -> &[NodeId] {
+        &self.spares
     }
 
     pub fn saboteur(&self) -> &Saboteur {

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use tokio::{
     task::block_in_place,
@@ -46,6 +46,7 @@ const SETUP_PATIENCE_PER_WORKER: Duration = Duration::from_millis(200);
 
 /// Plays all of the scenario's load from this process, and leaves its history and measurements in the folder `history`.
 pub async fn run(args: &NetworkArgs, scenario: Scenario, history: &Path) -> Result<()> {
+    ensure!(scenario.regions.is_none(), "`[regions]` cannot be played yet");
     let (began, sampler) = (Instant::now(), &Sampler::new(history, LEAD));
     let recorder = Recorder::create(history, LEAD)
         .with_context(|| format!("cannot start a history in {}; use a new folder", history.display()))?;
@@ -106,6 +107,12 @@ impl Lead<'_> {
                 .push("the network has no registrar, so all work was covered, that of attackers too".into());
         }
 
+        if scenario.spares > 0 {
+            let note =
+                "the spares only wait for a seat, as newcomers do: nothing in the product seats them yet";
+            measured.notes.push(note.into());
+        }
+
         let asks = AskMeter::start(target.key_nodes()).await;
         let clock = self.start.clock(&indexer, scenario.ledger.block_ms).await?;
         eprintln!("the clock starts at Unix time {:.3}", clock.start_unix_s());
@@ -120,6 +127,7 @@ impl Lead<'_> {
         // Before the start, and before any block can bring work, but late enough for the pad to be on.
         tokio::time::sleep_until(clock.instant(0.0) - 3 * POLL).await;
         let probes = target.probes(scenario.faultless(Role::Operator));
+        let followed_before = indexer.rpc.received_bytes();
         let before = read_all(&probes).await;
         // With this much, a report can be made of a run that is still going, or whose lead is lost.
         measured.start_unix_s = clock.start_unix_s();
@@ -131,11 +139,13 @@ impl Lead<'_> {
         let _ = timeout_at(clock.instant(ctx.deadline_s), drained(&ctx, &generator, &indexer, target)).await;
         measured.offered = generator.close().await;
         measured.offered.rig_asks += target.rig_asks();
+        measured.followed_bytes = indexer.rpc.received_bytes() - followed_before;
         let asks = tokio::spawn(asks.stop());
         {
             let counter = indexer.counter.lock();
             let recorded_at_s = counter.last_recorded_at.map_or(0.0, |at| clock.reading_s(at));
             (measured.operations, measured.best_effort) = (counter.operations, counter.best_effort);
+            measured.checkpoint_lag_blocks = counter.most_lag_blocks;
             measured.drained_at_s = (counter.backlog() == 0).then_some(recorded_at_s);
         }
         measured.funding_operations = indexer.funding_counter.lock().operations.total();
@@ -226,6 +236,10 @@ impl Lead<'_> {
         match tokio::join!(target.finish(), add_gas(ctx, offered)).0 {
             Ok(mishaps) => offered.errors.extend(mishaps),
             Err(error) => offered.errors.push(format!("the history is incomplete: {error:#}")),
+        }
+        match target.seats_swapped(ctx.rpc()).await {
+            Ok(count) => measured.seats_swapped = count,
+            Err(error) => offered.errors.push(format!("the seats are unknown: {error:#}")),
         }
         measured.saving_s = began.elapsed().as_secs_f64();
         measured.save(self.history)

@@ -54,6 +54,8 @@ pub enum Service {
     Operator,
     /// The operators that the scenario gives a fault. If no machine names this, they run with the others.
     FaultyOperator,
+    /// The scenario's spares. If no machine names this, they run with the faulty operators, or else with the others.
+    Spare,
     /// One on each such machine, for the honest operators in turn.
     ComputeWorker,
     Key,
@@ -70,6 +72,7 @@ impl Service {
             Self::Mirror => "mirror",
             Self::Operator => "operator",
             Self::FaultyOperator => crate::measure::FAULTY_OPERATOR,
+            Self::Spare => crate::measure::SPARE,
             Self::ComputeWorker => "compute_worker",
             Self::Key => "key",
             Self::Gateway => "gateway",

@@ -66,7 +66,7 @@ pub struct Machine {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Process {
     pub service: Service,
-    /// A node's seat, or else its place among those of its service.
+    /// A node's seat, or else its place among those of its service. Spares are numbered on from the operators.
     pub index: usize,
     pub host: String,
     first_port: u16,
@@ -76,7 +76,7 @@ impl Process {
     pub fn node(&self) -> Option<NodeId> {
         let role = match self.service {
             Service::Ledger => Role::Ledger,
-            Service::Operator | Service::FaultyOperator => Role::Operator,
+            Service::Operator | Service::FaultyOperator | Service::Spare => Role::Operator,
             Service::Key => Role::Key,
             Service::Gateway => Role::Gateway,
             Service::Mirror | Service::ComputeWorker | Service::Load => return None,
@@ -144,13 +144,24 @@ impl Plan {
         let is_faulty =
             |&index: &usize| plan.scenario.faults.iter().any(|fault| fault.hits(Role::Operator, index));
         let (faulty, honest): (Vec<_>, Vec<_>) = (0..layout.operators).partition(is_faulty);
-        let faulty_hosts = Some(hosts_of(Service::FaultyOperator)).filter(|hosts| !hosts.is_empty());
+        let first_named = |services: &[Service]| {
+            services
+                .iter()
+                .map(|&service| hosts_of(service))
+                .find(|hosts| !hosts.is_empty())
+                .unwrap_or_default()
+        };
         plan.deal(Service::Ledger, 0..plan.scenario.ledger_nodes(), hosts_of(Service::Ledger))?;
         plan.deal(Service::Operator, honest, hosts_of(Service::Operator))?;
         plan.deal(
             Service::FaultyOperator,
             faulty,
-            faulty_hosts.unwrap_or_else(|| hosts_of(Service::Operator)),
+            first_named(&[Service::FaultyOperator, Service::Operator]),
+        )?;
+        plan.deal(
+            Service::Spare,
+            (layout.operators..).take(plan.scenario.spares),
+            first_named(&[Service::Spare, Service::FaultyOperator, Service::Operator]),
         )?;
         plan.deal(Service::Key, 0..layout.key_nodes, hosts_of(Service::Key))?;
         plan.deal(Service::Gateway, 0..layout.gateways, hosts_of(Service::Gateway))?;
@@ -193,6 +204,7 @@ impl Plan {
         for service in [Service::Operator, Service::Key, Service::Gateway] {
             ensure!(self.all(service).count() > 0, "the network has no `{}` without a fault", service.role());
         }
+        ensure!(self.scenario.regions.is_none(), "`[regions]` cannot be played yet");
         ensure!(self.scenario.replaces.is_empty(), "`[[replace]]` can be played only on one machine");
         for fault in &self.scenario.faults {
             let (kind, role) = (fault.kind.name(), fault.role.name());
@@ -235,9 +247,10 @@ impl Plan {
         self.processes.iter().filter(move |process| process.service == service)
     }
 
-    /// By seat.
+    /// By seat, so without the spares.
     pub fn nodes(&self, role: Role) -> impl Iterator<Item = &Process> {
-        self.processes.iter().filter(move |process| process.node().is_some_and(|id| id.role == role))
+        let seated = self.processes.iter().filter(|process| process.service != Service::Spare);
+        seated.filter(move |process| process.node().is_some_and(|id| id.role == role))
     }
 
     pub fn processes_on(&self, host: &str) -> impl Iterator<Item = &Process> {
@@ -262,9 +275,10 @@ impl Plan {
     /// The process's list of the ledger's endpoints, of which each is the first for an equal part of every role. Left to
     /// chance, one endpoint sends each block to three times as many as another.
     pub fn ledger_for(&self, caller: &Process, mut urls: Vec<String>) -> String {
-        use Service::{FaultyOperator, Gateway, Key, Load, Mirror, Operator};
-        let mut callers =
-            [Mirror, Key, Gateway, Operator, FaultyOperator, Load].into_iter().flat_map(|it| self.all(it));
+        use Service::{FaultyOperator, Gateway, Key, Load, Mirror, Operator, Spare};
+        let mut callers = [Mirror, Key, Gateway, Operator, FaultyOperator, Load, Spare]
+            .into_iter()
+            .flat_map(|it| self.all(it));
         let first = callers.position(|other| other.name() == caller.name()).unwrap_or(0) % urls.len();
         urls[first] += "#first";
         urls.join(",")

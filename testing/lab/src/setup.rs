@@ -16,7 +16,7 @@ use tokio::{
     task::{JoinSet, block_in_place},
     time::{Instant, sleep_until},
 };
-use veilpay_chain::{Receipt, SendError, Sender, Tag, Tx};
+use veilpay_chain::{Receipt, Rpc, SendError, Sender, Tag, Tx};
 use veilpay_localnet::deployment::fund;
 use veilpay_payroll_client::{Step, abi::Staffing::Terms, bindings};
 use veilpay_protocol::Address;
@@ -99,7 +99,8 @@ pub async fn hire(ctx: &Arc<LoadContext>, opening: Opening) -> Result<(Fixtures,
     };
     let payrolls = block_in_place(|| population.firms.par_iter().map(|firm| deployment(firm).0).collect());
     let apps = Apps { workbench, token: backing.map(|it| it.token), payrolls };
-    let indexer = Arc::new(ChainIndexer::new(population.clone(), ctx.network.contracts, &apps));
+    let rpc = if population.shard.is_lead() { Rpc::new(&ctx.network.ledger)? } else { ctx.rpc().clone() };
+    let indexer = Arc::new(ChainIndexer::new(population.clone(), rpc, ctx.network.contracts, &apps));
     let (following, of) = (indexer.clone(), ctx.clone());
     ctx.spawn_service(async move { following.follow(&of, from_block).await });
 

@@ -11,16 +11,17 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::time::timeout;
 use veilpay_adversary::{Injected, InjectionLog, Signer, Testbed, Witness, prowl};
-use veilpay_chain::Rpc;
+use veilpay_chain::{Rpc, Tag};
 use veilpay_checker::{Record, Recorder};
 use veilpay_localnet::{NodeId, Options, Registrar};
 use veilpay_node::{Peer, TlsFiles};
-use veilpay_protocol::{Identity, Network};
+use veilpay_protocol::{Address, Identity, Network};
 use veilpay_scenario::{OPERATORS, Pad, Role, Scenario};
 
 use crate::{
     context::LoadContext,
-    measure::{Offered, Probe, Sampled, Sampler, on_runtime, role_of},
+    layout::Service,
+    measure::{Offered, Probe, SPARE, Sampled, Sampler, on_runtime, role_of},
     milestone::Milestone,
     plan::{FUNDER, Plan, REGISTRAR, Remotes},
     records::{Finished, LEAD, LEDGER_WRITER, Records, Remote},
@@ -36,6 +37,7 @@ pub struct Target {
     pub registrar: Option<Arc<Identity>>,
     /// The key nodes' identities, if they are at hand.
     key_nodes: Vec<Arc<Identity>>,
+    spares: Vec<Address>,
     /// A testbed has its own.
     witness: Option<Witness>,
     kind: Kind,
@@ -79,17 +81,19 @@ impl Target {
         let plan = testbed.net().plan();
         sampler.fronts(true);
         for node in plan.nodes() {
+            let role = if testbed.spares().contains(&node.id) { SPARE } else { role_of(node.id, scenario) };
             let (id, testbed) = (node.id, Arc::downgrade(&testbed));
             let (pid, url) = (Box::new(move || testbed.upgrade()?.net().pid(id)), node.direct_url());
             let sampled =
                 Sampled { pid, data_dir: node.data_dir(), url: (id.role != Role::Ledger).then_some(url) };
-            sampler.process(id.to_string(), role_of(id, scenario), sampled);
+            sampler.process(id.to_string(), role, sampled);
         }
         Ok(Self {
             network: testbed.net().network().clone(),
             funder: Arc::new(plan.funder().clone()),
             registrar: Some(registrar),
             key_nodes: plan.nodes_of(Role::Key).map(|node| Arc::new(node.identity.clone())).collect(),
+            spares: testbed.spares().iter().map(|&id| plan.node(id).identity.address()).collect(),
             witness: None,
             kind: Kind::Here { testbed, _folder: folder },
         })
@@ -105,7 +109,9 @@ impl Target {
         let identities =
             |role| plan.nodes(role).map(|node| plan.identity(&node.name())).collect::<Result<Vec<_>>>();
         let bad_gateway = identities(Role::Gateway)?.pop().filter(|_| plan.records_all);
+        let spares = plan.all(Service::Spare).map(|spare| Ok(plan.identity(&spare.name())?.address()));
         Ok(Self {
+            spares: spares.collect::<Result<_>>()?,
             witness: Some(plan.witness(network.clone(), recorder)?),
             network,
             funder: Arc::new(plan.identity(FUNDER)?),
@@ -133,6 +139,7 @@ impl Target {
             funder: Arc::new(funder),
             registrar: registrar.map(Arc::new),
             key_nodes: Vec::new(),
+            spares: Vec::new(),
             kind: Kind::Elsewhere { control: control.map(Rpc::new).transpose()?, reorgs: Arc::default() },
         })
     }
@@ -203,6 +210,15 @@ impl Target {
             .is_none_or(|testbed| testbed.injections().committee_changes() == scenario.replaces.len())
     }
 
+    /// How many operators' seats the spares hold, by the finalized ledger.
+    pub async fn seats_swapped(&self, rpc: &Rpc) -> Result<usize> {
+        if self.spares.is_empty() {
+            return Ok(0);
+        }
+        let (sitting, _) = rpc.sitting(&self.network, Tag::Finalized).await?;
+        Ok(sitting.operators.iter().filter(|seat| self.spares.contains(&seat.address)).count())
+    }
+
     /// What the probes and pesterers on this machine have asked of key nodes.
     pub fn rig_asks(&self) -> u64 {
         self.testbed().map_or(0, |testbed| testbed.asks().count())
@@ -259,6 +275,7 @@ impl Target {
                     scenario.replaces.is_empty(),
                     "`[[replace]]` needs a network that the benchmark starts"
                 );
+                ensure!(scenario.spares == 0, "`spares` needs a network that the benchmark starts");
                 match control {
                     Some(control) => ctx.spawn(reorganize(ctx.clone(), control.clone(), reorgs.clone())),
                     None if scenario.reorgs.is_empty() => {}

@@ -14,6 +14,7 @@ const SCENARIO: &str = r#"
 name = "spread"
 seed = 1
 seconds = 5
+spares = 1
 ledger = { block_ms = 200, nodes = 3 }
 pad = { mode = "wait", slots = 4, add_ms = 1, mul_ms = 2, input_ms = 3 }
 firms = { count = 3, workers = 7, zipf = 1, same_salary = true }
@@ -134,6 +135,9 @@ async fn machines_that_each_play_their_part_give_one_clean_report_even_once_the_
     assert_eq!(report["checked"]["plaintexts"], 14 * 14 + 6 * 7 + 3 + 21 + reads);
     assert!(report["checked"]["shares"].as_u64() >= Some(3 * 262), "{}", report["checked"]);
     assert!(report["gas_per_payment"].as_f64() > Some(200_000.0));
+    // A payment's logs have 27 handles, which no compression can shorten.
+    assert!(report["bytes_per_payment"].as_f64() > Some(27.0 * 25.0), "{}", report["bytes_per_payment"]);
+    assert_eq!(report["seats_swapped"], 0);
     assert!(report["operator"]["count"] == 3 && report["operator"]["owed_pad_s"].as_f64() > Some(0.0));
 
     let mut faults: Vec<_> = report["faults"].as_array().unwrap().iter().collect();
@@ -146,7 +150,7 @@ async fn machines_that_each_play_their_part_give_one_clean_report_even_once_the_
         assert!(fault["at_s"].as_f64() > Some(at_s - 0.05), "{fault}");
     }
     assert_eq!(report["returns"][0]["node"], "operator-03");
-    for role in ["ledger", "operator", "faulty_operator", "key", "gateway", "clients"] {
+    for role in ["ledger", "operator", "faulty_operator", "spare", "key", "gateway", "clients"] {
         assert!(report["resources"][role]["memory_mb"]["peak"].as_f64() > Some(0.0), "{role}");
     }
     assert!(dir.join("0/logs/report.svg").exists());

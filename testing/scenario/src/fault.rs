@@ -47,6 +47,8 @@ pub enum FaultKind {
     Wipe,
     Rewind,
     Slow,
+    /// It computes at full speed, and all that it sends to its callers arrives 9 s late.
+    Late,
     Lie,
     Equivocate,
     Withhold,
@@ -96,6 +98,7 @@ impl FaultKind {
             Self::Wipe => "wipe",
             Self::Rewind => "rewind",
             Self::Slow => "slow",
+            Self::Late => "late",
             Self::Lie => "lie",
             Self::Equivocate => "equivocate",
             Self::Withhold => "withhold",
@@ -110,7 +113,7 @@ impl FaultKind {
         match self {
             Self::Kill | Self::Pause | Self::Cut | Self::Wipe | Self::Rewind => true,
             // The ledger is trusted not to lie, so it can only crash or be cut off.
-            Self::Slow | Self::Lie | Self::Equivocate | Self::Withhold => role != Role::Ledger,
+            Self::Slow | Self::Late | Self::Lie | Self::Equivocate | Self::Withhold => role != Role::Ledger,
             Self::Stale => role == Role::Ledger,
             Self::Freeze => role == Role::Key,
             Self::Stall => role == Role::Gateway,
@@ -165,12 +168,12 @@ impl Scenario {
             .collect()
     }
 
-    /// Whether enough nodes of a role work at the end of the drain. A slow node is late, but it works,
+    /// Whether enough nodes of a role work at the end of the drain. A slow or late node works,
     /// and so does a ledger with a stale replica.
     pub fn has_quorum_at_end(&self, role: Role) -> bool {
         let end_s = self.last_due_s() + self.drain_s;
         let lasts = |fault: &Fault| {
-            !matches!(fault.kind, FaultKind::Slow | FaultKind::Stale)
+            !matches!(fault.kind, FaultKind::Slow | FaultKind::Late | FaultKind::Stale)
                 && fault.at_s < end_s
                 && fault.until_s().is_none_or(|s| s >= end_s)
         };

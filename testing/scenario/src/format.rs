@@ -4,7 +4,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attack, Fault, Pad, Reorg, Role, ScenarioError};
+use crate::{Attack, Fault, Pad, Regions, Reorg, Role, ScenarioError};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -16,7 +16,12 @@ pub struct Scenario {
     /// How long after the last due time an answer still counts.
     #[serde(default = "default_drain_s")]
     pub drain_s: f64,
+    /// So many more operators run, and wait for a seat.
+    #[serde(default)]
+    pub spares: usize,
     pub ledger: Ledger,
+    /// Without it, all nodes and people share one LAN.
+    pub regions: Option<Regions>,
     pub pad: Pad,
     pub firms: Firms,
     pub pay: Pay,
@@ -96,7 +101,7 @@ pub struct Firms {
     #[serde(default)]
     pub short_of_quota: usize,
     // Off by default. Gain: the firms pay money, as a local network's do. Why off: a funding's last operations then come
-    // 14 s later, so that no run holds a limit of 20 s on the drain. Turn on: to size a network whose firms have a
+    // 14 s later, and the older scenarios' limits were set without that. Turn on: to size a network whose firms have a
     // token. See journal/money-by-default.md.
     /// Whether all firms pay in one token, and credit the same four payees.
     #[serde(default)]

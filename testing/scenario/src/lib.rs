@@ -7,6 +7,7 @@ mod attack;
 mod fault;
 mod format;
 mod ideal;
+mod regions;
 mod schedule;
 mod validate;
 
@@ -14,12 +15,15 @@ pub use attack::{Attack, AttackKind};
 pub use fault::{Fate, Fault, FaultKind, Reorg, node_count};
 pub use format::{Chain, Credit, Firms, Flood, Ledger, Pay, Replace, Scenario, Stream, Via};
 pub use ideal::IdealWaits;
+pub use regions::{REGIONS, Regions};
 pub use schedule::{PayTransaction, firm_sizes};
 pub use validate::ScenarioError;
 pub use veilpay_localnet::{Pad, PadMode, Role};
 
 pub const OPERATORS: usize = 20;
 pub const OPERATOR_QUORUM: usize = 14;
+/// With six bad seats and six bad spares, the bad are still short of a quorum.
+pub const MAX_SPARES: usize = 6;
 pub const KEY_NODES: usize = 13;
 pub const KEY_THRESHOLD: usize = 9;
 pub const GATEWAYS: usize = 3;

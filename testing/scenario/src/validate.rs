@@ -3,11 +3,17 @@
 use std::fmt::Display;
 
 use crate::{
-    Attack, FINALITY_BLOCKS, Fault, FaultKind, LEDGER_REPLICAS, MAX_BATCH, Replace, Role, Scenario, Stream,
+    Attack, FINALITY_BLOCKS, Fault, FaultKind, LEDGER_REPLICAS, MAX_BATCH, MAX_SPARES, Regions, Replace,
+    Role, Scenario, Stream,
 };
 
 /// A year. Keeps every time far inside what a `Duration` holds.
 const MAX_TIME_S: f64 = 365.0 * 86_400.0;
+
+/// TCP gives up on a connection whose handshake takes much longer.
+const MAX_ROUND_TRIP_MS: f64 = 60_000.0;
+/// One full packet a second.
+const MIN_MBIT_S: f64 = 0.012;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ScenarioError {
@@ -98,6 +104,19 @@ fn replace(index: usize, replace: &Replace) -> Checked {
     nodes(&field("nodes"), &replace.nodes, role, crate::node_count(role))
 }
 
+fn regions(Regions { round_trip_ms, loss, mbit_s }: Regions) -> Checked {
+    let is_possible = round_trip_ms.iter().all(|ms| (0.0..=MAX_ROUND_TRIP_MS).contains(ms));
+    let expected = format!("three times between 0 and {MAX_ROUND_TRIP_MS}");
+    require(is_possible, "regions.round_trip_ms", format!("{round_trip_ms:?}"), expected)?;
+    require((0.0..1.0).contains(&loss), "regions.loss", loss, "a share: 0 or more, and less than 1")?;
+    require(
+        mbit_s.is_finite() && mbit_s >= MIN_MBIT_S,
+        "regions.mbit_s",
+        mbit_s,
+        format!("{MIN_MBIT_S} or more"),
+    )
+}
+
 impl Scenario {
     /// Parsing calls this. Call it again after changing a field by hand.
     pub fn validate(&self) -> Checked {
@@ -110,6 +129,8 @@ impl Scenario {
         require([1, LEDGER_REPLICAS].contains(&ledger_nodes), "ledger.nodes", ledger_nodes, "1 or 3")?;
         let expected = "3, since a fault wipes or rewinds the ledger, or makes a replica stale";
         require(ledger_nodes > 1 || !self.needs_replicas(), "ledger.nodes", ledger_nodes, expected)?;
+        require(self.spares <= MAX_SPARES, "spares", self.spares, format!("at most {MAX_SPARES}"))?;
+        self.regions.map_or(Ok(()), regions)?;
         positive("pad.slots", self.pad.slots as f64)?;
         not_negative("pad.add_ms", self.pad.add_ms)?;
         not_negative("pad.mul_ms", self.pad.mul_ms)?;

@@ -84,6 +84,23 @@ fn impossible_attacks_replacements_and_ledgers_are_named() {
 }
 
 #[test]
+fn impossible_regions_and_spares_are_named() {
+    let far = fs::read_to_string(folder().join("national-far.toml")).unwrap();
+    for (old, new, error) in [
+        ("spares = 3", "spares = 7", "`spares` is 7, but must be at most 6"),
+        ("[90, 145, 240]", "[90, 145]", "length 3"),
+        ("[90, 145, 240]", "[90, 145, 240, 9]", "round_trip_ms"),
+        ("[90, 145, 240]", "[90, -1, 240]", "`regions.round_trip_ms`"),
+        ("loss = 0.001", "loss = 1", "`regions.loss`"),
+        ("mbit_s = 1000", "mbit_s = 0", "`regions.mbit_s`"),
+        ("nodes = [0]", "nodes = [20]", "`fault[3].nodes`"),
+    ] {
+        let refusal = far.replacen(old, new, 1).parse::<Scenario>().unwrap_err().to_string();
+        assert!(refusal.contains(error), "{refusal}");
+    }
+}
+
+#[test]
 fn a_ledger_that_loses_its_disk_has_three_nodes() {
     let small = fs::read_to_string(folder().join("payday-small.toml")).unwrap();
     let with = |kind, node| {

@@ -75,6 +75,7 @@ struct Endpoint {
     furthest: Mutex<Furthest>,
     /// How long the last reply took to begin.
     latency_ms: AtomicU64,
+    received_bytes: AtomicU64,
     /// The mark of the restore that most endpoints have shown, or zero, and when to ask those again that were silent.
     restore_mark: Mutex<(u64, Option<Instant>)>,
 }
@@ -136,6 +137,7 @@ impl Rpc {
             downloads: Downloads::default(),
             furthest: Mutex::default(),
             latency_ms: AtomicU64::new(0),
+            received_bytes: AtomicU64::new(0),
             restore_mark: Mutex::default(),
         };
         Ok(Self {
@@ -173,6 +175,11 @@ impl Rpc {
     /// The endpoint that is in use now.
     pub fn url(&self) -> &Url {
         self.endpoint.replicas.url(self.endpoint.replicas.current())
+    }
+
+    /// The size of all replies' bodies that this and its clones have received, as they were sent.
+    pub fn received_bytes(&self) -> u64 {
+        self.endpoint.received_bytes.load(Ordering::Relaxed)
     }
 
     /// Calls any method. A `null` result, or a block that the backend lacks, is `None`.
@@ -250,6 +257,7 @@ impl Rpc {
         let compressed = response.headers().get(CONTENT_ENCODING).is_some_and(|encoding| encoding == "zstd");
         let mut bytes = Vec::new();
         while let Some(chunk) = self.in_time(response.chunk()).await? {
+            self.endpoint.received_bytes.fetch_add(chunk.len() as u64, Ordering::Relaxed);
             if bytes.len() + chunk.len() > MAX_REPLY_BYTES {
                 return Err(RpcError::malformed("the reply is too long"));
             }

@@ -18,12 +18,12 @@ use std::{
 };
 
 use alloy_primitives::map::HashMap;
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use clap::Parser;
 use serde_json::json;
 use veilpay_protocol::{B256, BatchId, BlockId, ChainUpdate, Handle, Tier};
-use veilpay_scenario::{FINALITY_BLOCKS, Fault, Role, Scenario};
+use veilpay_scenario::{FINALITY_BLOCKS, Fault, FaultKind, Role, Scenario};
 use veilpay_scheduler::{
     Archive, Capacity, CompleteBatch, Computed, Costs, Engine, Home, JobId, LanePolicy, Listing,
     MemoryArchive, Place, Policy, Row,
@@ -84,6 +84,11 @@ fn lane(text: &str) -> Result<LanePolicy> {
 fn main() -> Result<()> {
     let args = Args::parse();
     let mut scenario: Scenario = std::fs::read_to_string(&args.scenario)?.parse()?;
+    let is_late = scenario.faults.iter().any(|fault| fault.kind == FaultKind::Late);
+    ensure!(
+        !is_late && scenario.regions.is_none() && scenario.spares == 0,
+        "one operator with no network cannot play `late`, `[regions]` or `spares`; use `veilpay-lab bench`"
+    );
     scenario.pad.slots = args.slots.unwrap_or(scenario.pad.slots);
     scenario.seed = args.seed.unwrap_or(scenario.seed);
     scenario.pay.payslip_share = args.payslip_share.unwrap_or(scenario.pay.payslip_share);

@@ -44,6 +44,8 @@ pub struct OperationCounter {
     /// When the newest checkpoint that is now final first appeared in its block.
     pub last_recorded_at: Option<Instant>,
     pub last_block_at: Option<Instant>,
+    /// The most by which the newest final block was ahead of one whose covered work had no checkpoint in any block.
+    pub most_lag_blocks: u64,
 }
 
 fn short(handle: Handle) -> u64 {
@@ -102,17 +104,26 @@ impl OperationCounter {
                 self.last_recorded_at = Some(summary.seen_at);
             }
         }
+        let just_recorded = self.just_recorded();
+        let mut waiting = self.unrecorded.keys().filter(|batch| !just_recorded.contains(batch));
+        let oldest = waiting.find(|batch| batch.tier() == Tier::Covered);
+        let lag_blocks = oldest.map_or(0, |batch| self.finalized - batch.block());
+        self.most_lag_blocks = self.most_lag_blocks.max(lag_blocks);
+    }
+
+    fn just_recorded(&self) -> HashSet<BatchId> {
+        self.not_final.iter().flat_map(|summary| &summary.recorded).copied().collect()
     }
 
     /// Starts counting anew. Handles that set-up made are not counted again if they are emitted again.
     pub fn restart(&mut self) {
-        (self.operations, self.best_effort) = Default::default();
+        (self.operations, self.best_effort, self.most_lag_blocks) = Default::default();
         self.list.iter_mut().for_each(Vec::clear);
     }
 
     /// Operations on the ledger, final or not, that no recorded checkpoint covers.
     pub fn backlog(&self) -> usize {
-        let just_recorded: HashSet<_> = self.not_final.iter().flat_map(|summary| &summary.recorded).collect();
+        let just_recorded = self.just_recorded();
         let waiting = self.unrecorded.iter().filter(|(batch, _)| !just_recorded.contains(batch));
         let fresh = self.not_final.iter().map(|summary| summary.operations.len());
         waiting.map(|(_, &count)| count).chain(fresh).sum()
@@ -163,6 +174,24 @@ mod tests {
             assert_eq!((counter.backlog(), counter.is_drained()), (backlog, backlog == 0));
         }
         assert_eq!((counter.operations.total(), counter.best_effort.total()), (4, 2));
+    }
+
+    #[test]
+    fn the_lag_is_that_of_the_oldest_covered_work_whose_checkpoint_is_in_no_block() {
+        let mut counter = OperationCounter::default();
+        let mut best_effort = summary(1, &[], &[]);
+        best_effort.push(&program(&[1], Some(ProgramId { block: 1, index: 0 })));
+        for summary in [best_effort, summary(2, &[2], &[]), summary(3, &[3], &[]), summary(4, &[], &[3])] {
+            counter.commit(summary);
+            counter.finalize();
+        }
+        assert_eq!(counter.most_lag_blocks, 2);
+        counter.commit(summary(5, &[], &[]));
+        counter.commit(summary(6, &[], &[2]));
+        (0..2).for_each(|_| counter.finalize());
+        assert_eq!(counter.most_lag_blocks, 2);
+        counter.restart();
+        assert_eq!(counter.most_lag_blocks, 0);
     }
 
     #[test]

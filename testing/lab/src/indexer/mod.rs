@@ -19,7 +19,7 @@ use tokio::{
     task::block_in_place,
     time::{Instant, sleep},
 };
-use veilpay_chain::{LogBlock, RawLog, Start, TxLog, follow_logs};
+use veilpay_chain::{LogBlock, RawLog, Rpc, Start, TxLog, follow_logs};
 use veilpay_payroll_client::abi::Contract;
 use veilpay_protocol::{BatchId, ChainUpdate, Contracts, Event, Handle, abi::Executor};
 
@@ -52,6 +52,8 @@ pub struct ChainIndexer {
     pub attack_counter: Mutex<OperationCounter>,
     pub model: Mutex<ReferenceModel>,
     pub readable: RwLock<Readable>,
+    /// In the lead nothing else calls through it, so what it receives is one follower's traffic.
+    pub rpc: Rpc,
     population: Arc<Population>,
     contracts: Contracts,
     workbench: Address,
@@ -69,7 +71,7 @@ struct NotFinal {
 }
 
 impl ChainIndexer {
-    pub fn new(population: Arc<Population>, contracts: Contracts, apps: &Apps) -> Self {
+    pub fn new(population: Arc<Population>, rpc: Rpc, contracts: Contracts, apps: &Apps) -> Self {
         let each_run =
             population.workers.len() * HANDLES_PER_PAYMENT + population.firms.len() * HANDLES_PER_RUN;
         let (shard, handles) = (population.shard, each_run * population.scenario.pay.runs);
@@ -80,6 +82,7 @@ impl ChainIndexer {
             attack_counter: Mutex::new(OperationCounter::listing()),
             model: Mutex::new(ReferenceModel::new(population.clone())),
             readable: RwLock::new(Readable::expecting(handles / shard.count)),
+            rpc,
             population,
             contracts,
             workbench: apps.workbench,
@@ -99,7 +102,7 @@ impl ChainIndexer {
         }
         let is_needed =
             move |log: &RawLog<'_>| !log.topics().first().is_some_and(|topic| unneeded.contains(topic));
-        let mut updates = follow_logs(ctx.rpc().clone(), is_needed, Start::At(from_block));
+        let mut updates = follow_logs(self.rpc.clone(), is_needed, Start::At(from_block));
         let mut not_final = VecDeque::new();
         while let Some(update) = updates.recv().await {
             match update? {

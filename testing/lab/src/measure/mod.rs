@@ -33,7 +33,9 @@ pub use self::{
     operations::{Cost, Operations},
     operators::{OperatorWork, Probe, Reading, read_all},
     plaintexts::{Plaintexts, busiest_rate_per_s, rates_per_s},
-    samples::{CLIENTS, FAULTY_OPERATOR, Metric, Sample, Sampled, Sampler, Values, clients_cpu_s, role_of},
+    samples::{
+        CLIENTS, FAULTY_OPERATOR, Metric, SPARE, Sample, Sampled, Sampler, Values, clients_cpu_s, role_of,
+    },
     waits::{Class, NEVER_S, Percentiles, Wait, Waits},
 };
 use crate::milestone::Milestone;
@@ -59,6 +61,11 @@ pub struct Measurements {
     pub funding_operations: u64,
     /// When the last checkpoint was recorded, unless some never was.
     pub drained_at_s: Option<f64>,
+    pub checkpoint_lag_blocks: u64,
+    /// What one follower of the ledger received, from the clock's start until the network had drained.
+    pub followed_bytes: u64,
+    /// The operators' seats that spares held in the last final block.
+    pub seats_swapped: usize,
     /// What all key nodes were asked, the rig's own asks included.
     pub asks: u64,
     /// Saved in files of their own, by whoever inflicted them.
@@ -126,6 +133,9 @@ impl Measurements {
             best_effort: Operations::default(),
             funding_operations: 0,
             drained_at_s: None,
+            checkpoint_lag_blocks: 0,
+            followed_bytes: 0,
+            seats_swapped: 0,
             asks: 0,
             injections: Vec::new(),
             operators: Vec::new(),

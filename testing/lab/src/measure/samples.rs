@@ -34,6 +34,7 @@ const FRONT_THREADS: &str = "front";
 /// The roles under which samples are reported, beside the nodes' own.
 pub const CLIENTS: &str = "clients";
 pub const FAULTY_OPERATOR: &str = "faulty_operator";
+pub const SPARE: &str = "spare";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

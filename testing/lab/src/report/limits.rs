@@ -58,6 +58,9 @@ mod tests {
     /// The numbers in a row of LIMITS.md, in the report's units.
     fn numbers(row: &str) -> Vec<f64> {
         let row = row.replace(" GB", "000").replace("5%", "1.05").replace("three", "3");
+        let row = row.replace("six", "6");
+        // A layout gives the cores, and no run can change them.
+        let row = row.split(". Gateways").next().unwrap().split(", on the same machines").next().unwrap();
         let mut numbers: Vec<f64> =
             row.split(' ').filter_map(|word| word.replace(',', "").parse().ok()).collect();
         numbers.sort_by(f64::total_cmp);

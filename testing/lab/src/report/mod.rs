@@ -50,10 +50,13 @@ pub struct Report {
     recovery_s: f64,
     asks_per_request: f64,
     gas_per_payment: f64,
+    bytes_per_payment: f64,
     /// Spent in set-up, and so not counted for a payment.
     gas_per_hire: f64,
     gas_per_firm: f64,
     funding: Funding,
+    checkpoint_lag_blocks: u64,
+    seats_swapped: usize,
     committee_changes: usize,
     faults: Vec<Fault>,
     returns: Vec<resources::Return>,
@@ -254,7 +257,7 @@ impl Report {
             at_s: on_clock(injection.at_unix_s),
             healed_s: injection.healed_unix_s.map(on_clock),
         });
-        let each = |gas: u64, count: u64| (gas as f64 / count.max(1) as f64).round();
+        let each = |total: u64, count: u64| (total as f64 / count.max(1) as f64).round();
         let operator = Operator::mean(measured);
         let errors = offered
             .errors
@@ -292,6 +295,7 @@ impl Report {
             recovery_s: rounded(recovery_s(measured)),
             asks_per_request: rounded(asks_per_request(measured)),
             gas_per_payment: offered.gas.per_payment().round(),
+            bytes_per_payment: each(measured.followed_bytes, offered.gas.payments),
             gas_per_hire: each(offered.gas.hiring, scenario.firms.workers as u64),
             gas_per_firm: each(offered.gas.founding, scenario.firms.count as u64),
             funding: Funding {
@@ -302,6 +306,8 @@ impl Report {
                     offered.gas.payments,
                 ),
             },
+            checkpoint_lag_blocks: measured.checkpoint_lag_blocks,
+            seats_swapped: measured.seats_swapped,
             committee_changes: measured.injections.iter().filter(|it| it.is_committee_change()).count(),
             faults: faults.collect(),
             attack: attacks::total(measured),

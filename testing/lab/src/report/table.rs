@@ -93,6 +93,11 @@ impl fmt::Display for Report {
         )?;
         writeln!(
             f,
+            "{:.0} bytes for each payment; checkpoints at most {} blocks behind; {} seats swapped",
+            self.bytes_per_payment, self.checkpoint_lag_blocks, self.seats_swapped
+        )?;
+        writeln!(
+            f,
             "operator: pad {:.1} s of {:.1} s owed; adopted {:.0}; overhead {:.0} us/op; peak {:.0} MB",
             operator.pad_s,
             operator.owed_pad_s,

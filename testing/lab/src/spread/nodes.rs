@@ -124,6 +124,7 @@ impl Nodes {
         let mut config = NodeConfig {
             identity: self.plan.key_file(&process.name()),
             ledger: Some(self.plan.ledger_for(process, self.detours(id, self.plan.ledger_urls())?)),
+            url: (process.service == Service::Spare).then(|| process.url()),
             // A gateway has no threads of its own for heavy work.
             io_threads: (id.role == Role::Gateway)
                 .then(|| std::thread::available_parallelism().map_or(1, usize::from)),
@@ -140,10 +141,12 @@ impl Nodes {
             } else {
                 pad
             };
-            let mut settings = toml::Table::try_from(pad.free())?;
+            // A spare computes nothing of set-up, so its pad is on from the start.
+            let is_spare = process.service == Service::Spare;
+            let mut settings = toml::Table::try_from(if is_spare { pad } else { pad.free() })?;
             settings.extend(self.start_nats(process)?.map(|nats| ("nats".into(), nats.into())));
             config.roles.insert(subcommand.into(), settings.into());
-            launch.pad = Some((config_file.clone(), pad));
+            launch.pad = (!is_spare).then(|| (config_file.clone(), pad));
         }
         config.write(&config_file)?;
         self.start_node(process, id, launch, listen).await
@@ -190,7 +193,8 @@ impl Nodes {
             pid.clone(),
             (id.role != Role::Ledger).then(|| format!("http://{}", local(listen))),
         );
-        self.until_ready(process, listen, pid).await
+        // An operator without a seat is never ready.
+        if process.service == Service::Spare { Ok(()) } else { self.until_ready(process, listen, pid).await }
     }
 
     async fn guard(&self, process: &Process, id: NodeId, signer: Option<Signer>) -> Result<SocketAddr> {
