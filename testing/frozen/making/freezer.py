@@ -72,9 +72,9 @@ def detour(site: Site, lets_by: Callable[[bytes], bool]) -> Iterator[str]:
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Link) as link:
         threading.Thread(target=link.serve_forever, daemon=True).start()
-        file = site.folder / "detour.toml"
+        file = site.folder / f"detour-{link.server_port}.toml"
         file.write_text(network.replace(ledger, f"http://127.0.0.1:{link.server_port}"))
-        yield "--timeout 15 --network detour.toml"
+        yield f"--timeout 15 --network {file.name}"
         file.unlink()
         link.shutdown()
 
