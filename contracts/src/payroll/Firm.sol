@@ -8,6 +8,7 @@ import {Credit} from "./Credit.sol";
 import {Disclosures} from "./Disclosures.sol";
 import {Founding} from "./Founding.sol";
 import {Fundings} from "./Fundings.sol";
+import {Memos} from "./Memos.sol";
 import {Payments} from "./Payments.sol";
 import {Purses} from "./Purses.sol";
 import {Reissues} from "./Reissues.sol";
@@ -28,6 +29,7 @@ abstract contract Firm is
     Views,
     Secrets,
     Carried,
+    Memos,
     Credit,
     Fundings,
     Staffing,
@@ -79,7 +81,7 @@ contract FirmPayments is Payments, Reversals, Module {
     constructor(bytes32 next) Module(next) {}
 }
 
-contract FirmViews is Views, Secrets, Carried, Module {
+contract FirmViews is Views, Secrets, Carried, Memos, Module {
     constructor(bytes32 next) Module(next) {}
 }
 

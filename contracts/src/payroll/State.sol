@@ -210,6 +210,8 @@ abstract contract State {
     bool internal _hasRenewed;
     /// @dev The block in which `_firstDay` was last given. Zero in a firm that 0.2.0 moved.
     uint64 internal _firstDayGivenAt;
+    /// @dev See `Memos`.
+    mapping(bytes32 key => bytes32 value) internal _memos;
 
     /// @dev For whom the firm is calling itself. Its own address stands for all its officers.
     address internal transient _actor;

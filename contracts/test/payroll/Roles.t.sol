@@ -11,6 +11,7 @@ import {Disclosures} from "../../src/payroll/Disclosures.sol";
 import {Founding} from "../../src/payroll/Founding.sol";
 import {Fundings} from "../../src/payroll/Fundings.sol";
 import {Holds} from "../../src/payroll/Holds.sol";
+import {Memos} from "../../src/payroll/Memos.sol";
 import {Payees} from "../../src/payroll/Payees.sol";
 import {Payments} from "../../src/payroll/Payments.sol";
 import {Posting} from "../../src/payroll/Posting.sol";
@@ -87,6 +88,20 @@ contract FirmRolesTest is BackedOffice {
         for (uint256 i; i < calls.length; ++i) {
             _assertRow(calls[i], State.NotAnOfficer.selector, [true, true, true, false, false]);
         }
+    }
+
+    function test_anyInsiderKeepsAMemoWhichStaysUntilItIsErased() public {
+        Memos.Memo[] memory memos = new Memos.Memo[](4);
+        (memos[0], memos[1]) = (Memos.Memo("a", "first"), Memos.Memo("a", "second"));
+        (memos[2], memos[3]) = (Memos.Memo("b", "first"), Memos.Memo("b", 0));
+        bytes memory call = abi.encodeCall(Memos.keepMemos, (memos));
+        _assertRow(call, State.NotAnOfficer.selector, [true, true, true, false, false]);
+        vm.prank(BOSS);
+        firm.keepMemos(memos);
+        bytes32[] memory keys = new bytes32[](2);
+        (keys[0], keys[1]) = ("a", "b");
+        vm.assertEq(firm.memosOf(keys)[0], bytes32("first"));
+        vm.assertEq(firm.memosOf(keys)[1], bytes32(0));
     }
 
     function test_theEmployersSideMakesTheKeyOfProposalsAndOnlyAnOfficerPassesItOn() public {
