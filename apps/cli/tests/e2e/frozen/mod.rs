@@ -5,6 +5,7 @@ mod lost_references;
 mod releasing;
 mod second_release;
 mod stores;
+mod third_release;
 
 use std::{fs, path::Path, process::Command, sync::Arc};
 

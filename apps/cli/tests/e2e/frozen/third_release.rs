@@ -1,0 +1,50 @@
+//! The third release's firms keep their figures, their money and their references, whatever keys hold them.
+
+use std::{collections::BTreeMap, fs};
+
+use serde::Deserialize;
+use veilpay_client::Client;
+
+use super::{Read, Thawed, stores};
+use crate::support::command::veilpay;
+
+#[derive(Deserialize)]
+pub struct Expected {
+    reads: Vec<Read>,
+    /// For each firm's employer, commands to run in order.
+    sequels: BTreeMap<String, Vec<Read>>,
+}
+
+impl Thawed<Expected> {
+    /// A lone ledger's folder is in a new place, so its owner must say that no newer one exists.
+    async fn up_after_a_move(&self) -> Client {
+        let refused = veilpay(self.dir(), "up").await;
+        assert!(refused.stderr.contains("it may be an old copy"), "{refused:#?}");
+        fs::write(refused.stderr.split('\'').nth_back(1).unwrap(), "").unwrap();
+        self.up("").await
+    }
+
+    async fn assert_opens_whole(&self, client: &Client) {
+        assert_eq!(stores::operators_that_worked(client).await, [0usize; 0]);
+        self.compare(&self.expected.reads).await;
+        assert_eq!(self.expected.sequels.len(), 9);
+        let play = async |sequel: &Vec<Read>| {
+            for step in sequel {
+                self.run(step).await;
+            }
+        };
+        futures::future::join_all(self.expected.sequels.values().map(play)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_network_that_it_founded_opens_whole_and_its_money_can_be_spent() {
+    let thawed = Thawed::<Expected>::of_release("45467612", "founded");
+    thawed.assert_opens_whole(&thawed.up_after_a_move().await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_network_that_it_upgraded_opens_whole_and_its_money_can_be_spent() {
+    let thawed = Thawed::<Expected>::of_release("45467612", "upgraded");
+    thawed.assert_opens_whole(&thawed.up("").await).await;
+}
