@@ -40,6 +40,11 @@ impl MemoryArchive {
         self.entries.len()
     }
 
+    /// Whether a batch has been handed over, and is not packed yet.
+    pub fn is_packing(&self) -> bool {
+        !self.to_pack.is_empty()
+    }
+
     /// As a power cut may.
     pub fn lose_loose_values(&mut self, is_lost: impl Fn(Handle) -> bool) {
         self.rows.retain(|&handle, row| matches!(row.place, Place::Packed(_)) || !is_lost(handle));

@@ -136,6 +136,10 @@ impl World {
             if settled < settled_by || TIERS.iter().any(|&tier| operator.engine.backlog(tier) > 0) {
                 return Some(format!("operator {index} has settled only through block {settled}"));
             }
+            // A best-effort batch leaves the backlog when it is computed, and the disk then takes a moment over it.
+            if operator.engine.archive().is_packing() {
+                return Some(format!("operator {index} is packing a batch"));
+            }
         }
         let mut requests = chain.iter().flat_map(|block| block.requests());
         let unanswered =
