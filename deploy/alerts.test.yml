@@ -122,6 +122,28 @@ tests:
         eval_time: 6m
         exp_samples: []
 
+  - name: ready operators lie or withhold, which four key nodes can neither claim nor hide
+    interval: 1m
+    input_series:
+      - *operators
+      - *slots
+      - { series: 'veilpay_ready{role="keynode",instance="k"}', values: 9x10 }
+      - { series: 'veilpay_ready{role="keynode",instance="bad"}', values: 4x10 }
+      - *streams
+      - { series: 'veilpay_keynode_operators_up{instance="bad"}', values: 20x10 }
+      - { series: 'veilpay_keynode_operators_voting{instance="k"}', values: 14x3 13x6 }
+      - { series: 'veilpay_keynode_operators_voting{instance="bad"}', values: 0x3 20x6 }
+      - *gateway
+      - *finalized
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="OperatorQuorumLost"}', value: 1 }
+
   - name: operators are ready, and have no workers
     interval: 1m
     input_series:

@@ -14,6 +14,16 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $value }} operators are ready and have workers, and 14 are needed. Nothing new is accepted."
+      - alert: OperatorQuorumLost
+        # Operators that lie or withhold are ready too. Only key nodes know whose votes arrive and agree.
+        expr: >-
+          sum(veilpay_ready{role="keynode"} and on (instance) veilpay_keynode_operators_up >= 14) >= 9
+          unless sum(veilpay_ready{role="keynode"} and on (instance) veilpay_keynode_operators_up >= 14
+          unless on (instance) veilpay_keynode_operators_voting < 14) >= 9
+        for: 30s
+        labels: { severity: page, seen_by: keynode }
+        annotations:
+          summary: Fewer than 9 key nodes get the right votes of 14 operators, so new payslips wait. `veilpay status` names the others.
       - alert: KeyQuorumLost
         expr: (sum(veilpay_ready{role="keynode"}) or vector(0)) < 9
         for: 30s

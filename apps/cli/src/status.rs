@@ -2,6 +2,7 @@
 
 mod ledger;
 mod replicas;
+mod votes;
 
 use std::{collections::BTreeSet, fmt, time::Duration};
 
@@ -92,6 +93,12 @@ enum State {
     Stalled,
     /// Such an operator still serves what it has.
     NoWorkers,
+    /// Key nodes have caught such an operator at a wrong vote, and it has given no right one since.
+    Lying,
+    /// Key nodes have no stream to such an operator, though it answers here.
+    Unreached,
+    /// They have one, and its votes do not come.
+    NotVoting,
     /// It says that it is ready, but gives no status under its name to show it.
     Silent,
     /// A node of another network, role or seat answers at its URL.
@@ -112,6 +119,8 @@ struct Expected<'a> {
     streams: usize,
     /// The key nodes that are ready, for a gateway. Its streams to others are of no use.
     key_nodes: &'a [usize],
+    /// The operators that say that they are ready, for a key node.
+    operators: &'a [usize],
 }
 
 pub async fn run(args: Args, output: Output) -> Result<()> {
@@ -133,16 +142,16 @@ async fn survey(file: &Network, wait_s: u64) -> (Status, Result<()>) {
         let (network, change) = sitting.unwrap_or_else(|| (network.clone(), None));
         let moving = ledger.as_ref().filter(|ledger| ledger.sealing);
         let (head, finalized) = moving.map_or((0, 0), |ledger| (ledger.head, ledger.finalized));
-        let expected = Expected { head, finalized, streams: 0, key_nodes: &[] };
+        let expected = Expected { head, finalized, ..Expected::default() };
         // A node is not blamed for lacking a stream to one that is down.
         let after = |group: &Group| Expected { streams: group.ready.min(group.needed), ..expected };
         let mut operators =
             Group::ask(network.operators.threshold, Peer::operators(&network), expected).await;
+        let for_key_nodes = Expected { operators: &operators.ready_ones(), ..after(&operators) };
         let mut key_nodes =
-            Group::ask(network.key_nodes.threshold, Peer::key_nodes(&network), after(&operators)).await;
-        let is_ready = |&index: &usize| key_nodes.nodes[index].state == State::Ready;
-        let ready: Vec<_> = (0..key_nodes.nodes.len()).filter(is_ready).collect();
-        let expected = Expected { key_nodes: &ready, ..after(&key_nodes) };
+            Group::ask(network.key_nodes.threshold, Peer::key_nodes(&network), for_key_nodes).await;
+        votes::discount(&mut operators, &mut key_nodes);
+        let expected = Expected { key_nodes: &key_nodes.ready_ones(), ..after(&key_nodes) };
         let mut gateways = Group::ask(1, Peer::gateways(&network), expected).await;
         // The head is read after the nodes have answered, so none can have seen a later block become final.
         let held = [&operators, &key_nodes, &gateways]
@@ -205,11 +214,18 @@ async fn survey(file: &Network, wait_s: u64) -> (Status, Result<()>) {
 }
 
 impl Group {
+    fn ready_ones(&self) -> Vec<usize> {
+        (0..self.nodes.len()).filter(|&index| self.nodes[index].state == State::Ready).collect()
+    }
+
+    fn discount(&mut self, index: usize, state: State) {
+        self.ready -= usize::from(std::mem::replace(&mut self.nodes[index].state, state) == State::Ready);
+    }
+
     fn discount_above(&mut self, head: u64) {
-        for node in &mut self.nodes {
-            if node.finalized() > Some(head) {
-                self.ready -= usize::from(node.state == State::Ready);
-                node.state = State::Ahead;
+        for index in 0..self.nodes.len() {
+            if self.nodes[index].finalized() > Some(head) {
+                self.discount(index, State::Ahead);
             }
         }
     }
@@ -246,8 +262,9 @@ impl Node {
                 Err(_) => State::Down,
             };
             let unreached = status.as_ref().map(|status| expected.unreached(status)).unwrap_or_default();
+            let misses_votes = status.as_ref().is_some_and(|it| votes::misses_any(it, expected.operators));
             let may_mend = matches!(state, State::Behind | State::CutOff | State::Silent)
-                || (state == State::Ready && !unreached.is_empty());
+                || (state == State::Ready && (misses_votes || !unreached.is_empty()));
             if !may_mend || Instant::now() >= deadline {
                 let version =
                     OptionFuture::from(status.is_some().then(|| peer.get("/version", PATIENCE))).await;
@@ -361,6 +378,9 @@ fn write_those_that_stand_out(f: &mut fmt::Formatter<'_>, nodes: &[Node]) -> fmt
             State::Stalled => {
                 &format!("is stalled, waiting for {}", stalled_by(node.status.as_ref()).unwrap_or_default())
             }
+            State::Lying => "signs wrong votes",
+            State::Unreached => "is not reached by the key nodes",
+            State::NotVoting => "sends the key nodes no votes, or sends them late",
             State::Silent => "does not say who or how it is",
             State::WrongNode => &format!("is another node: {}", node.found.as_deref().unwrap_or_default()),
             State::Damaged => "cannot read an old block: its log is damaged, or its archive is away",
@@ -380,7 +400,8 @@ mod tests {
 
     #[test]
     fn a_node_that_says_that_it_is_ready_stands_out_if_it_can_answer_nothing_new() {
-        let state = |status| Expected { head: 7, finalized: 5, streams: 3, key_nodes: &[] }.judge(&status);
+        let state =
+            |status| Expected { head: 7, finalized: 5, streams: 3, ..Expected::default() }.judge(&status);
         let node = |url: &str, status| Node::new(url, state(status));
         let nodes = vec![
             node("a", json!({ "workers": 1, "head": 7, "operators_up": 3, "key_nodes_up": 3 })),

@@ -47,3 +47,28 @@ test.each([
   expect([blocksBehind, backlog, resolved].every(Number.isFinite)).toBe(true)
   expect(snapshot?.recordedThrough).toBe(2)
 })
+
+test.each([
+  ['lying', 'lying'],
+  ['silent', 'not voting'],
+  ['unreached', 'not voting'],
+])('an operator that says it is ready is not up if five key nodes call it %s', (word, health) => {
+  const healthWith = (accusers: number) => {
+    const member = (status: object, index: number) => ({ index, address: '0x', up: true, status })
+    const said = (at: number) => ({ ready: true, operators: [at < accusers ? word : 'voting'] })
+    const overview = {
+      operator_quorum: 1,
+      key_threshold: 9,
+      gateway: {},
+      operators: [member(HONEST, 0)],
+      key_nodes: Array.from({ length: 13 }, (_, at) => member(said(at), at)),
+      gateways: [],
+    }
+    const [now] = extend([], overview as unknown as Overview, 0)
+    return [now?.operators[0]?.health, now?.keyNodes.filter((it) => it === 'up').length]
+  }
+  expect([healthWith(4), healthWith(5)]).toEqual([
+    ['up', 9],
+    [health, 13],
+  ])
+})

@@ -36,6 +36,12 @@ const MESSAGE_OVERHEAD_BYTES: usize = 4096;
 #[derive(Debug)]
 pub struct Outbox<T>(mpsc::Sender<T>);
 
+impl<T> Clone for Outbox<T> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
 impl<T> Outbox<T> {
     /// Sends what `next` gives, for as long as there is room.
     pub fn fill(&self, mut next: impl FnMut() -> Option<T>) {

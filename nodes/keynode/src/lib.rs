@@ -14,9 +14,9 @@ mod shell;
 
 pub use ceremony::founding_key;
 pub use machine::{
-    AccessCheck, Action, Bounds, Caller, CheckedVotes, CheckedWant, CiphertextFetcher, Evidence, Fetched,
-    Job, KeyNode, Load, NoCredit, Orders, Requests, RootQuery, Stats, SubscriberId, Ticket, Useful,
-    WantChecker,
+    AccessCheck, Action, Attendance, Bounds, Caller, CheckedVotes, CheckedWant, CiphertextFetcher, Evidence,
+    Fetched, Job, KeyNode, Load, NoCredit, Orders, Requests, Roll, RootQuery, Sample, Stats, SubscriberId,
+    Ticket, Useful, WantChecker,
 };
 pub use sealer::Sealer;
 pub use shell::{Status, run};

@@ -13,8 +13,16 @@ const TONES: Record<Health, Tone> = {
   'catching up': 'warn',
   'cut off': 'bad',
   down: 'bad',
+  lying: 'bad',
+  'not voting': 'bad',
 }
-const OPERATOR_TROUBLES = { 'catching up': 'Catching up', 'cut off': 'No workers', down: 'Down' }
+const OPERATOR_TROUBLES = {
+  'catching up': 'Catching up',
+  'cut off': 'No workers',
+  down: 'Down',
+  lying: 'Votes wrongly',
+  'not voting': 'Its votes do not arrive',
+}
 /** Statuses are gathered at slightly different moments, so a block or two means nothing. */
 const LAGGING_BLOCKS = 3
 const REGISTRAR_POLL_MS = 4000
@@ -36,7 +44,7 @@ function Nodes({ kind, nodes }: { kind: string; nodes: Health[] }) {
     <ul class="nodes">
       {[...nodes.entries()].map(([index, health]) => (
         <li key={index} class={`badge ${TONES[health]}`} title={`${kind} ${index} is ${health}`}>
-          {index} {health}
+          {kind} {index}: {health}
         </li>
       ))}
     </ul>

@@ -15,7 +15,13 @@ type OperatorStatus = {
   disagreements: Record<number, number>
 }
 
-type KeyNodeStatus = { ready: boolean; operators_up?: number; wrong_votes: number[] }
+type KeyNodeStatus = {
+  ready: boolean
+  operators_up?: number
+  /** By seat: `voting`, `unreached`, `silent` or `lying`. */
+  operators?: string[]
+  wrong_votes: number[]
+}
 
 type GatewayStatus = {
   ready: boolean
@@ -40,7 +46,7 @@ export type Overview = {
 }
 
 /** A node is cut off if it lacks workers, or streams to enough of the nodes that it reads from. */
-export type Health = 'up' | 'catching up' | 'cut off' | 'down'
+export type Health = 'up' | 'catching up' | 'cut off' | 'down' | 'lying' | 'not voting'
 
 export type Operator = {
   index: number
@@ -103,17 +109,31 @@ function healthOf(
   return reached !== undefined && figure(reached) < figure(needed) ? 'cut off' : 'up'
 }
 
-function operatorsOf({ operators, key_nodes, gateway }: Overview): Operator[] {
+/** What each key node says of the operators' votes, if it says anything. */
+const rollOf = ({ status }: Member<KeyNodeStatus>) =>
+  Array.isArray(status?.operators) && status.operators.length > 0 ? status.operators : undefined
+
+/** It takes more key nodes than may be bad to say that an operator's votes are wrong, or do not come. */
+function healthByVotes({ key_nodes, key_threshold }: Overview, seat: number): Health {
+  const mayBeBad = Math.max(0, key_nodes.length - figure(key_threshold))
+  const said = key_nodes.flatMap((node) => rollOf(node)?.[seat] ?? [])
+  if (said.filter((word) => word === 'lying').length > mayBeBad) return 'lying'
+  return said.filter((word) => word !== 'voting').length > mayBeBad ? 'not voting' : 'up'
+}
+
+function operatorsOf(overview: Overview): Operator[] {
+  const { operators, key_nodes, gateway } = overview
   const accusations: (Record<number, number> | undefined)[] = [
     ...statuses(operators).map(({ disagreements }) => disagreements),
     ...statuses(key_nodes).map(({ wrong_votes }) => wrong_votes),
   ]
   return operators.map((member) => {
     const { index, address, status } = member
+    const health = healthOf(member, status?.workers)
     return {
       index,
       address,
-      health: healthOf(member, status?.workers),
+      health: health === 'up' ? healthByVotes(overview, index) : health,
       disagreements: Math.max(0, ...accusations.map((counts) => figure(counts?.[index]))),
       ...(status && {
         blocksBehind: Math.max(0, figure(gateway.head) - figure(status.head)),
@@ -162,9 +182,14 @@ export function extend(
   )
   const earlier = history.findLast((past) => past.atMs <= atMs - RATE_WINDOW_MS) ?? history[0]
   const head = figure(overview.gateway.head)
-  const keyNodes = overview.key_nodes.map((node) =>
-    healthOf(node, node.status?.operators_up, overview.operator_quorum),
-  )
+  // A key node is not blamed for lacking votes that nobody gets.
+  const operatorsUp = operators.filter(({ health }) => health === 'up').length
+  const votesNeeded = Math.min(figure(overview.operator_quorum), operatorsUp)
+  const keyNodes = overview.key_nodes.map((node) => {
+    const health = healthOf(node, node.status?.operators_up, overview.operator_quorum)
+    const voting = rollOf(node)?.filter((word) => word === 'voting').length
+    return health === 'up' ? healthOf(node, voting, votesNeeded) : health
+  })
   // A stream stays open to a key node that can answer nothing new.
   const usefulStreams = (status?: GatewayStatus | null) => {
     const reached = status?.key_nodes_reached

@@ -19,6 +19,7 @@ mod key_node;
 mod offers;
 mod pool;
 mod prover;
+mod roll;
 mod sources;
 mod subscriber;
 mod tally;
@@ -43,6 +44,7 @@ pub use interface::{
 };
 pub use key_node::KeyNode;
 use pool::{Outcome, RequestPool};
+pub use roll::{Attendance, Roll, Sample};
 use subscriber::{Subscriber, Wait};
 pub use tally::{Evidence, Useful};
 pub use votes::CheckedVotes;

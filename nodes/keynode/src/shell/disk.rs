@@ -1,6 +1,7 @@
-//! The little that a key node keeps on disk: evidence, and the last finalized block that it saw.
+//! The little that a key node keeps on disk: evidence, the last finalized block that it saw, and the value that it calls
+//! the roll on.
 //!
-//! It needs neither in order to answer, so a full or lost disk costs a warning.
+//! It needs none of that in order to answer, so a full or lost disk costs a warning.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -14,10 +15,11 @@ use tracing::warn;
 use veilpay_node::whole_file;
 use veilpay_protocol::{BlockId, Digest, Network};
 
-use crate::Evidence;
+use crate::{Evidence, Sample};
 
 const EVIDENCE: &str = "evidence.json";
 const FINALIZED: &str = "finalized.json";
+const SAMPLE: &str = "roll.json";
 
 pub struct Disk {
     dir: PathBuf,
@@ -95,6 +97,16 @@ impl Disk {
     pub fn set_finalized(&self, block: BlockId) {
         let _writing = self.writing.lock();
         write(&self.dir.join(FINALIZED), &block);
+    }
+
+    pub fn sample(&self) -> Option<Sample> {
+        read(&self.dir.join(SAMPLE)).ok()??
+    }
+
+    /// Blocks on the disk.
+    pub fn set_sample(&self, sample: Option<Sample>) {
+        let _writing = self.writing.lock();
+        write(&self.dir.join(SAMPLE), &sample);
     }
 }
 

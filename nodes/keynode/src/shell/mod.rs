@@ -3,6 +3,7 @@
 mod disk;
 mod driver;
 mod machines;
+mod roll;
 mod routes;
 mod service;
 mod streams;

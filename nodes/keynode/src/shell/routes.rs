@@ -19,7 +19,7 @@ use super::machines::Serving;
 use super::service::Service;
 use super::streams::{self, caller_of};
 use crate::ceremony::KeyTrouble;
-use crate::{Bounds, Stats};
+use crate::{Attendance, Bounds, Stats};
 
 /// Claims are open to anyone, so they get few threads, and none of those that serve shares.
 const CLAIM_THREADS: usize = 2;
@@ -37,6 +37,9 @@ pub struct Status {
     pub ready: bool,
     /// The operators that it has a stream to. With fewer than their quorum it can answer nothing new.
     pub operators_up: usize,
+    /// By seat, whether each operator's votes arrive and agree. It is empty until the node has its key.
+    #[serde(default)]
+    pub operators: Vec<Attendance>,
     /// The operators against which `GET /v1/evidence` has a signed wrong vote.
     pub liars: BTreeSet<usize>,
     /// What is wrong with its dealing keys or their backup. It answers all the same.
@@ -135,8 +138,10 @@ impl Front {
     }
 
     async fn status(&self) -> Status {
-        let (operators_up, stats) = match self.service.get() {
-            Some(service) => (service.operators_up(), service.machines.stats().await),
+        let (stats, operators_up, operators) = match self.service.get() {
+            Some(it) => {
+                (it.stats().await, it.roll_call.operators_up(), it.roll_call.roll.lock().attendance())
+            }
             None => Default::default(),
         };
         Status {
@@ -144,6 +149,7 @@ impl Front {
             has_key: self.service.get().is_some(),
             ready: self.ctx.is_ready(),
             operators_up,
+            operators,
             liars: self.disk.liars().collect(),
             trouble: self.trouble.get(),
             stats,

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::{from_fn, once};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context as _, Result};
@@ -23,9 +22,10 @@ use veilpay_protocol::{B256, BatchId, BlockId, ChainUpdate, Class, Grantor, Hand
 
 use super::disk::{Disk, save_newest};
 use super::machines::{Machines, Serving};
+use super::roll::RollCall;
 use super::telemetry::publish_metrics;
 use super::{CALL_TIMEOUT, LEDGER_RETRY};
-use crate::{AccessCheck, Action, Caller, Load, Sealer, WantChecker};
+use crate::{AccessCheck, Action, Caller, Load, Sealer, Stats, WantChecker};
 
 /// The machine takes updates only once in a poll, so a node that catches up gives it several.
 const UPDATES_AT_ONCE: usize = 16;
@@ -45,8 +45,7 @@ type Verdicts = Answered<Option<Vec<Grantor>>>;
 pub struct Service {
     pub ctx: Context,
     pub machines: Machines,
-    /// The streams for payslips that are open to operators.
-    pub open_to_operators: AtomicUsize,
+    pub roll_call: Arc<RollCall>,
     pub sealer: Arc<Sealer>,
     pub checker: WantChecker,
     pub operators: Vec<Peer>,
@@ -65,7 +64,7 @@ impl Service {
     pub fn new(ctx: Context, rpc: Rpc, sealer: Arc<Sealer>, disk: Arc<Disk>, machines: Machines) -> Self {
         Self {
             machines,
-            open_to_operators: AtomicUsize::new(0),
+            roll_call: Arc::new(RollCall::new(&ctx.network, &disk)),
             sealer,
             checker: WantChecker::new(ctx.network.clone()),
             operators: ctx.operators(),
@@ -79,8 +78,11 @@ impl Service {
         }
     }
 
-    pub fn operators_up(&self) -> usize {
-        self.open_to_operators.load(Relaxed)
+    /// The machines' figures. The roll learns from them who has lied.
+    pub async fn stats(&self) -> Stats {
+        let stats = self.machines.stats().await;
+        self.roll_call.roll.lock().on_wrong_votes(&stats.wrong_votes);
+        stats
     }
 
     /// Runs until it is dropped, or the ledger breaks finality.
@@ -89,6 +91,7 @@ impl Service {
         let mut tasks = JoinSet::new();
         tasks.spawn(self.clone().make_calls(calls));
         tasks.spawn(self.clone().report(finalized.subscribe()));
+        tasks.spawn(self.roll_call.clone().run(disk.clone()));
         tokio::spawn(save_newest(finalized.subscribe(), SAVE_INTERVAL, move |block| {
             disk.set_finalized(block)
         }));
@@ -98,7 +101,7 @@ impl Service {
     async fn report(self: Arc<Self>, mut finalized: watch::Receiver<BlockId>) {
         finalized.mark_changed();
         while finalized.changed().await.is_ok() {
-            publish_metrics(&self.machines, self.operators_up()).await;
+            publish_metrics(&self.machines, self.stats().await, self.roll_call.operators_up()).await;
         }
     }
 
@@ -117,7 +120,7 @@ impl Service {
                     updated_at = Instant::now();
                 }
                 _ = ticks.tick() => {
-                    let is_cut_off = self.operators_up() < self.ctx.network.operators.threshold;
+                    let is_cut_off = self.roll_call.operators_up() < self.ctx.network.operators.threshold;
                     self.ctx.set_lacking(is_cut_off.then_some("streams to a quorum of operators"));
                 }
             }
@@ -131,6 +134,7 @@ impl Service {
     }
 
     async fn take_in(&self, updates: Vec<ChainUpdate>, finalized: &watch::Sender<BlockId>) {
+        updates.iter().for_each(|update| self.roll_call.roll.lock().on_chain(update));
         let newest_final = updates.iter().rev().find_map(|update| match update {
             ChainUpdate::Finalize(block) => Some(*block),
             _ => None,

@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use metrics::counter;
@@ -92,10 +91,11 @@ async fn follow_operator(service: Arc<Service>, operator: usize, class: Class) -
         let Useful { votes, ciphertexts } = fetcher.take_useful(operator);
         EARNED_BY_A_VOTE * votes + EARNED_BY_A_CIPHERTEXT * ciphertexts
     };
+    let roll_call = (class == Class::Awaited).then_some(&service.roll_call);
     let on_event = |event: StreamEvent<WantResults>| {
         match event {
             StreamEvent::Opened(outbox) => {
-                service.open_to_operators.fetch_add(usize::from(class == Class::Awaited), Relaxed);
+                roll_call.inspect(|it| it.on_stream(operator, Some(outbox.clone())));
                 queue.push("streams", 1, move |it, now_ms| {
                     it.operators.insert(operator, outbox);
                     it.fetcher.on_stream(operator, true, now_ms);
@@ -104,7 +104,9 @@ async fn follow_operator(service: Arc<Service>, operator: usize, class: Class) -
             }
             StreamEvent::Pushed(Results::Votes(batch)) => {
                 let count = batch.votes.len();
-                match CheckedVotes::check(&service.ctx.network, operator, batch) {
+                let votes = CheckedVotes::check(&service.ctx.network, operator, batch);
+                roll_call.zip(votes.as_ref()).inspect(|(it, votes)| it.roll.lock().on_votes(votes));
+                match votes {
                     Some(votes) => queue.push("votes", count, move |it, now_ms| {
                         it.fetcher.on_votes(&votes, now_ms);
                         earned(&mut it.fetcher)
@@ -122,7 +124,7 @@ async fn follow_operator(service: Arc<Service>, operator: usize, class: Class) -
                 });
             }
             StreamEvent::Closed => {
-                service.open_to_operators.fetch_sub(usize::from(class == Class::Awaited), Relaxed);
+                roll_call.inspect(|it| it.on_stream(operator, None));
                 queue.push("streams", 1, move |it, now_ms| {
                     it.operators.remove(&operator);
                     it.fetcher.on_stream(operator, false, now_ms);

@@ -4,9 +4,9 @@ use metrics::{counter, gauge};
 use veilpay_protocol::Class;
 
 use super::machines::Machines;
+use crate::Stats;
 
-pub async fn publish_metrics(machines: &Machines, operators_up: usize) {
-    let stats = machines.stats().await;
+pub async fn publish_metrics(machines: &Machines, stats: Stats, operators_up: usize) {
     gauge!("veilpay_keynode_finalized").set(stats.finalized as f64);
     gauge!("veilpay_keynode_operators_up").set(operators_up as f64);
     gauge!("veilpay_keynode_parked_requests").set(stats.waiting_requests as f64);

@@ -13,4 +13,5 @@ mod offers;
 mod operators;
 mod payslips;
 mod release;
+mod roll;
 mod world;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::future::join_all;
-use veilpay_keynode::{Evidence, Status};
+use veilpay_keynode::{Attendance, Evidence, Status};
 use veilpay_localnet::{NodeId, Options};
 use veilpay_protocol::{Class, wire::MAX_ASK};
 use veilpay_scenario::FaultKind::{Equivocate, Kill, Lie, Withhold};
@@ -47,6 +47,38 @@ async fn too_many_hostile_operators_stall_agreement_only_until_one_is_repaired()
 
     scene.heal(&faults[..1]).await;
     scene.user.read(sum).await;
+    scene.finish(&[sum]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_counts_only_operators_whose_votes_arrive_and_agree() {
+    let faults = [(NodeId::operator(0), Lie), (NodeId::operator(1), Withhold)];
+    let scene = Scene::start(Options::small(), &faults).await;
+    let status = async || {
+        let mut command = tokio::process::Command::new(&scene.net().plan().options().binary);
+        let ran = command.args(["status", "--network"]).arg(scene.net().plan().network_file()).output();
+        let ran = ran.await.unwrap();
+        (ran.status.success(), String::from_utf8(ran.stdout).unwrap())
+    };
+    scene.inflict(&faults[..1]).await;
+    let sum = scene.user.compute(100, 5).await;
+    scene.user.read(sum).await;
+    let (is_working, text) = status().await;
+    assert!(is_working && text.contains("3 of 4 ready") && text.contains("0 signs wrong votes"), "{text}");
+
+    // Nothing is computed from here on.
+    scene.inflict(&faults[1..]).await;
+    eventually("the key nodes miss its votes", async || {
+        let of = |index| scene.get::<Status>(NodeId::key(index), "/v1/status");
+        join_all((0..4).map(of)).await.iter().all(|status| status.operators[1] == Attendance::Silent)
+    })
+    .await;
+    let (is_working, text) = status().await;
+    assert!(!is_working && text.contains("1 sends the key nodes no votes"), "{text}");
+
+    scene.heal(&faults[1..]).await;
+    let (is_working, text) = status().await;
+    assert!(is_working, "{text}");
     scene.finish(&[sum]).await;
 }
 
