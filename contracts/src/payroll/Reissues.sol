@@ -2,14 +2,21 @@
 pragma solidity ^0.8.28;
 
 import {Program, Term, Veil, eint} from "../Veil.sol";
+import {ReadAccess} from "../executor/ReadAccess.sol";
 import {Bindings} from "./Bindings.sol";
 import {Posting} from "./Posting.sol";
 import {AMOUNTS, AMOUNT_LIMBS, EXTRAS, Entry, Period, Run, SUMS, Year} from "./Types.sol";
 
-/// @title Granting earlier payments to a key that is new
+/// @title Granting stored figures to a key that lacks them: a new reader, or the second approver
+/// @notice The approver opens what a proposal rests on, and so need not take the employer's word for
+/// a sum. When the employer or the reader shares a figure, the approver and the reader are granted it.
+/// When the approver does, `key` is, which reads for a contract wallet. An approver can pass on only
+/// what it was granted, so it never reads more than the employer has put before it.
 abstract contract Reissues is Posting {
     /// @param lines The six amounts, the bonus and any extras. The worker is granted them as one list.
     event Reissued(address indexed account, uint16 year, uint16 index, eint[] lines);
+
+    error NotShared();
 
     /// @notice Grants a worker's present reader the lines of any earlier payment, as best-effort work.
     /// @param payment With the very inputs that were paid, which the ledger's history has.
@@ -47,11 +54,40 @@ abstract contract Reissues is Posting {
     {
         require(indexes.length == payments.length, LengthMismatch());
         for (uint256 i; i < payments.length; ++i) {
-            _showPayment(_years[payments[i].account][year].entries[indexes[i]], payments[i]);
+            Entry storage entry = _years[payments[i].account][year].entries[indexes[i]];
+            Veil.allowReadForever(_replayInputs(entry, payments[i]), _officers.reader);
+            _show(_salaries[payments[i].account][entry.salary], _officers.reader);
         }
     }
 
-    function _showPayment(Entry storage entry, Payment calldata payment) private {
+    /// @notice Shares these workers' present salaries, and their limits if asked.
+    function shareTerms(address[] calldata accounts, bool hasLimits, address key)
+        external
+        only(INSIDERS)
+    {
+        for (uint256 i; i < accounts.length; ++i) {
+            _share(_salaryOf(accounts[i]), key);
+            if (hasLimits) _share(_workers[accounts[i]].limit, key);
+        }
+    }
+
+    /// @notice Shares what a register has of one payment of this year: its inputs as one list, and
+    /// its salary. Neither shows an advance.
+    /// @param payment With the very inputs that were paid, which the ledger's history has.
+    function sharePayment(uint16 index, Payment calldata payment, address key)
+        external
+        only(INSIDERS)
+    {
+        Entry storage entry = _years[payment.account][_year].entries[index];
+        _shareList(_replayInputs(entry, payment), key);
+        _share(_salaries[payment.account][entry.salary], key);
+    }
+
+    /// @dev The firm keeps no right to a payment's inputs. This gives it one for the transaction.
+    function _replayInputs(Entry storage entry, Payment calldata payment)
+        private
+        returns (eint[] memory inputs)
+    {
         Program memory p;
         Term[] memory terms = new Term[](payment.inputs.length);
         for (uint256 i; i < terms.length; ++i) {
@@ -60,9 +96,30 @@ abstract contract Reissues is Posting {
         Run storage run = _runs[entry.run];
         p.bindSenders(Bindings.pay(Period(run.first, run.last, run.offCycle), payment.account));
         p.run(false);
-        eint[] memory inputs = p.valuesOf(terms);
+        inputs = p.valuesOf(terms);
         require(_digestOf(inputs) == entry.inputs, UnknownPayment());
-        Veil.allowReadForever(inputs, _officers.reader);
-        _show(_salaries[payment.account][entry.salary], _officers.reader);
+    }
+
+    function _share(eint value, address key) private {
+        if (value.isInitialized()) _shareList(_repeat(value, 1), key);
+    }
+
+    function _shareList(eint[] memory list, address key) private {
+        address approver = _officers.approver;
+        if (_sender() == approver) {
+            require(_isGranted(approver, list), NotShared());
+            return Veil.allowReadForever(list, key);
+        }
+        if (approver != address(0)) Veil.allowReadForever(list, approver);
+        Veil.allowReadForever(list, _officers.reader);
+    }
+
+    function _isGranted(address reader, eint[] memory list) private view returns (bool) {
+        bytes32[] memory handles;
+        assembly ("memory-safe") {
+            handles := list
+        }
+        ReadAccess access = ReadAccess(address(Veil._executor()));
+        return access.appThatGranted(reader, handles) == address(this);
     }
 }
