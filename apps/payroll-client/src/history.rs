@@ -23,6 +23,10 @@ pub struct Posting {
     pub(crate) note: Bytes,
     /// The later reversals of payments that its sums include.
     pub(crate) undone: Vec<Posting>,
+    /// How often later postings have changed what counts before it.
+    pub(crate) displacements: usize,
+    /// The block of the worker's latest posting, when this was read.
+    pub(crate) as_of: u64,
     block: u64,
     previous_block: u64,
     transaction: B256,
@@ -39,6 +43,11 @@ impl Posting {
         &self.payslip
     }
 
+    /// The block that has it.
+    pub fn block(&self) -> u64 {
+        self.block
+    }
+
     /// The payment that it makes, or takes back.
     pub fn id(&self) -> PaymentId {
         PaymentId { run: self.run, index: self.index }
@@ -49,9 +58,9 @@ impl Posting {
         self.is_reversal || self.undone.iter().any(|it| it.id() == self.id())
     }
 
-    /// How many later reversals have changed its year to date.
+    /// It rises whenever a later payment or reversal changes its year to date.
     pub fn corrections(&self) -> usize {
-        self.undone.len()
+        self.undone.len() + self.displacements
     }
 
     /// The worker's eight sums after it.
@@ -84,6 +93,8 @@ impl<H: Host> Firm<H> {
                 payslip: event.payslip,
                 note: event.note,
                 undone: Vec::new(),
+                displacements: 0,
+                as_of: block,
                 block,
                 previous_block: event.previousPaidAt.to(),
                 transaction: it.transaction_hash,
@@ -99,13 +110,24 @@ impl<H: Host> Firm<H> {
         since: u64,
         is_enough: impl Fn(&[Posting]) -> bool,
     ) -> Result<Vec<Posting>, Error> {
-        let mut block: u64 = self.view(Contract::workerOfCall { account }).await?.worker.paidAt.to();
-        let (mut found, mut undone) = (Vec::new(), Vec::<Posting>::new());
+        let latest = self.view(Contract::workerOfCall { account }).await?.worker.paidAt.to();
+        self.postings_as_of(latest, account, since, is_enough).await
+    }
+
+    /// The same, from a block that has a posting of this worker.
+    pub(crate) async fn postings_as_of(
+        &self,
+        as_of: u64,
+        account: Address,
+        since: u64,
+        is_enough: impl Fn(&[Posting]) -> bool,
+    ) -> Result<Vec<Posting>, Error> {
+        let (mut block, mut found, mut undone) = (as_of, Vec::new(), Vec::<Posting>::new());
         while block >= since.max(1) && !is_enough(&found) {
             let postings = self.postings_in(block, Some(account)).await?;
             block = Some(postings[0].previous_block).filter(|&it| it < block).ok_or(HostError::Pruned)?;
             for posting in postings.into_iter().rev() {
-                found.push(Posting { undone: undone.clone(), ..posting.clone() });
+                found.push(Posting { undone: undone.clone(), as_of, ..posting.clone() });
                 match posting.is_reversal {
                     true => undone.push(posting),
                     false => undone.retain(|it| it.id() != posting.id()),

@@ -139,7 +139,7 @@ pub struct Payslip {
     pub lines: Lines,
     /// How much of the gross is a bonus.
     pub bonus: Micros,
-    /// The year up to it, without what was reversed since.
+    /// The year up to it, without what was reversed since. Ordinary pay counts in the order of its days.
     pub to_date: Lines,
     /// The year's bonuses up to it.
     pub bonus_to_date: Micros,

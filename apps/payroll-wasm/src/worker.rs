@@ -18,9 +18,7 @@ pub(crate) enum Request {
     /// Nothing, if the visitor was never hired.
     Record(()),
     Postings(usize),
-    /// `place` counts from the newest posting that the page has seen, and `net` tells this one from any newer.
     Payslip {
-        place: usize,
         #[ts(as = "Hex")]
         net: B256,
         is_reversal: bool,
@@ -93,9 +91,10 @@ pub(crate) struct WorkerRecord {
 #[derive(Serialize, TS)]
 pub(crate) struct Posting {
     run: u32,
+    block: u64,
     is_reversal: bool,
     is_taken_back: bool,
-    /// How many later reversals have changed its year to date.
+    /// It rises whenever its year to date changes.
     corrections: usize,
     #[ts(as = "Hex")]
     net: B256,
@@ -107,9 +106,6 @@ pub(crate) struct Headroom {
     dollars: Micros,
     version: u64,
 }
-
-/// More than can be posted to one worker between two looks of the page.
-const NEWER_POSTINGS: usize = 8;
 
 /// Answers one request of the page's visitor: for itself, or for the worker `hired_as`, whom it has taken over from.
 #[wasm_bindgen]
@@ -147,6 +143,7 @@ pub async fn as_worker(page: Page, firm: String, request: String, hired_as: Opti
             let runs = try_join_all(postings.iter().map(|it| firm.run(it.run))).await?;
             Answer::Postings(Vec::from_iter(postings.iter().zip(runs).map(|(it, run)| Posting {
                 run: it.run,
+                block: it.block(),
                 is_reversal: it.is_reversal,
                 is_taken_back: it.is_taken_back(),
                 corrections: it.corrections(),
@@ -154,15 +151,10 @@ pub async fn as_worker(page: Page, firm: String, request: String, hired_as: Opti
                 period: PayPeriod::of(&run),
             })))
         }
-        Request::Payslip { place, net, is_reversal } => {
-            for count in [place + 1, place + 1 + NEWER_POSTINGS] {
-                let postings = worker.postings(count).await?;
-                if let Some(it) = postings.iter().find(|it| (it.net(), it.is_reversal) == (net, is_reversal))
-                {
-                    return json(Answer::Payslip(worker.payslip(it).await?.into()));
-                }
-            }
-            return Err(JsError::new("new payslips have come, so choose this one again"));
+        Request::Payslip { net, is_reversal } => {
+            let posting = worker.find(|it| (it.net(), it.is_reversal) == (net, is_reversal)).await?;
+            let posting = posting.ok_or(Error::NoPayment(worker.account()))?;
+            Answer::Payslip(worker.payslip(&posting).await?.into())
         }
         Request::Headroom(()) => {
             // Read first, so that it is never newer than the headroom that the worker is shown.

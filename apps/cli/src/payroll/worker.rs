@@ -235,7 +235,7 @@ async fn open_payslip(
 
     let (party, account) = (&who.at.party, worker.account());
     let (posting, earlier) = match which.is_empty() {
-        true => match worker.postings(1).await?.pop() {
+        true => match worker.postings(1).await?.into_iter().next() {
             None => (None, earlier::run(firm, party, which, Some(account)).await?),
             latest => (latest, None),
         },

@@ -1,8 +1,13 @@
 //! A worker's payslips, and its year's sums.
 
-use alloy_primitives::{B256, Bytes};
+mod order;
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use alloy_primitives::{B256, Bytes, aliases::U24};
 use veilpay_payroll_rules::Micros;
 
+use self::order::Order;
 use super::Worker;
 use crate::{
     Error, Host, HostError, Lines, PayPeriod, Payslip, Posting,
@@ -44,21 +49,61 @@ impl Figures {
             (Micros(self.bonus.0 - other.bonus.0), Micros(self.balance.0 - other.balance.0));
         Self { lines: self.lines - other.lines, bonus, balance }
     }
+
+    fn plus(self, other: Self) -> Self {
+        let (bonus, balance) =
+            (Micros(self.bonus.0 + other.bonus.0), Micros(self.balance.0 + other.balance.0));
+        Self { lines: self.lines + other.lines, bonus, balance }
+    }
+}
+
+/// A posting, with the payments for which the contract's order is not that of the year.
+struct Placed {
+    posting: Posting,
+    /// Made after it, and counted before it.
+    gained: Vec<Posting>,
+    /// Made before it, and counted after it.
+    lost: Vec<Posting>,
 }
 
 impl<H: Host> Worker<H> {
-    /// The latest `count` payments and reversals, newest first.
+    /// At least the `count` payments and reversals that were made last, if there are so many. They are in the order of
+    /// the years to date, newest first, with each reversal ahead of its payment. The first is the newest of all.
     pub async fn postings(&self, count: usize) -> Result<Vec<Posting>, Error> {
-        let mut postings = self.firm.postings(self.account, 0, |found| found.len() >= count).await?;
-        postings.truncate(count);
-        Ok(postings)
+        let (firm, account) = (&self.firm, self.account);
+        let year = self.record().await?.year;
+        let latest = Order::read(firm, account, year).await?;
+        let has_newest = |found: &[Posting]| found.iter().any(|it| Some(it.id()) == latest.last());
+        let is_enough = |found: &[Posting]| found.len() >= count && has_newest(found);
+        let postings = firm.postings_as_of(latest.as_of, account, 0, is_enough).await?;
+
+        let runs =
+            Vec::from_iter(postings.iter().map(|it| Contract::runOfCall { number: U24::from(it.run) }));
+        let runs = firm.view_each(runs.into_iter()).await?;
+        let (mut orders, mut ranked) = (BTreeMap::from([(year, latest)]), Vec::new());
+        for (mut posting, abi::Run { year, .. }) in postings.into_iter().zip(runs) {
+            let order = match orders.remove(&year) {
+                Some(order) => order,
+                None => Order::read(firm, account, year).await?,
+            };
+            let [gained, _] = order.displaced_by(posting.id());
+            posting.displacements = gained.len() + gained.iter().filter(|it| !it.stands).count();
+            ranked.push(((year, order.place_of(posting.id()), posting.is_reversal), posting));
+            orders.insert(year, order);
+        }
+        ranked.sort_by_key(|(rank, _)| Reverse(*rank));
+        Ok(ranked.into_iter().map(|(_, posting)| posting).collect())
+    }
+
+    /// The latest payment or reversal that is wanted.
+    pub async fn find(&self, is_wanted: impl Fn(&Posting) -> bool) -> Result<Option<Posting>, Error> {
+        let postings = self.firm.postings(self.account, 0, |found| found.iter().any(&is_wanted)).await?;
+        Ok(postings.into_iter().find(is_wanted))
     }
 
     /// The latest payment or reversal in any of these runs.
     pub async fn latest_in(&self, runs: &[u32]) -> Result<Option<Posting>, Error> {
-        let is_wanted = |it: &Posting| runs.contains(&it.run);
-        let is_enough = |found: &[Posting]| runs.is_empty() || found.iter().any(is_wanted);
-        Ok(self.firm.postings(self.account, 0, is_enough).await?.into_iter().find(is_wanted))
+        if runs.is_empty() { Ok(None) } else { self.find(|it| runs.contains(&it.run)).await }
     }
 
     /// Opens one of them. One that went to a former key is first granted anew, which takes transactions.
@@ -66,12 +111,20 @@ impl<H: Host> Worker<H> {
         let firm = &self.firm;
         let (worker, run, summary) =
             futures::try_join!(self.record(), firm.run(posting.run), firm.summary())?;
+        let Placed { posting, gained, lost } = &self.place(posting, run.year).await?;
         let figures = async {
             let (own, slip) = self.payment(&worker, posting, run.year).await?;
-            match self.sums_on(&worker, posting, slip, run.year).await? {
-                Some(sums) => Ok((own, sums)),
-                None => Ok((own, self.sums_anew(&worker, posting, run.year).await?)),
+            let mut sums = match self.sums_on(&worker, posting, slip, run.year).await? {
+                Some(sums) => sums,
+                None => self.sums_anew(&worker, posting, run.year).await?,
+            };
+            for it in gained {
+                sums = sums.plus(self.payment(&worker, it, run.year).await?.0);
             }
+            for it in lost {
+                sums = sums.less(self.payment(&worker, it, run.year).await?.0);
+            }
+            Ok((own, sums))
         };
         let ((own, sums), profile) = futures::try_join!(figures, firm.profile(worker.reader, self.account))?;
         let slip = Payslip {
@@ -110,6 +163,27 @@ impl<H: Host> Worker<H> {
             Err(error) => return Err(error),
         }
         Ok(self.reissued_year(&worker, year).await?.0.lines)
+    }
+
+    /// All as of one block.
+    async fn place(&self, posting: &Posting, year: u16) -> Result<Placed, Error> {
+        let order = Order::read(&self.firm, self.account, year).await?;
+        let [gained, lost] = order
+            .displaced_by(posting.id())
+            .map(|payments| Vec::from_iter(payments.iter().filter(|it| it.stands).map(|it| it.id)));
+        if order.as_of <= posting.as_of && gained.is_empty() && lost.is_empty() {
+            return Ok(Placed { posting: posting.clone(), gained: Vec::new(), lost: Vec::new() });
+        }
+        let pick = |found: &[Posting]| {
+            let payments = |ids: &[_]| {
+                Option::from_iter(ids.iter().map(|&id| found.iter().find(|it| it.id() == id).cloned()))
+            };
+            let own =
+                found.iter().find(|it| (it.id(), it.is_reversal) == (posting.id(), posting.is_reversal));
+            Some(Placed { posting: own?.clone(), gained: payments(&gained)?, lost: payments(&lost)? })
+        };
+        let found = self.firm.postings_as_of(order.as_of, self.account, 0, |it| pick(it).is_some()).await?;
+        pick(&found).ok_or(Error::KeepsChanging)
     }
 
     /// `None` if it went to a former key.

@@ -36,12 +36,19 @@ impl Story {
     async fn check_payslips(&self, desk: &Desk, index: usize) {
         let worker = self.worker(desk, index).await;
         let own = Vec::from_iter(self.payments.iter().filter(|it| it.worker == index && it.run != 0));
-        let postings = worker.postings(usize::MAX).await.unwrap();
+        let mut postings = worker.postings(usize::MAX).await.unwrap();
+        postings.sort_by_key(|it| std::cmp::Reverse(it.block()));
         let paid = Vec::from_iter(postings.iter().rev().filter(|it| !it.is_reversal));
         assert_eq!(postings.len(), own.len() + own.iter().filter(|it| it.is_reversed).count());
         for (newer, posting) in postings.iter().enumerate() {
-            let payment = own[paid.iter().position(|it| it.id() == posting.id()).unwrap()];
-            let so_far = &own[..postings[newer..].iter().filter(|it| !it.is_reversal).count()];
+            let place = paid.iter().position(|it| it.id() == posting.id()).unwrap();
+            let (payment, made) = (own[place], postings[newer..].iter().filter(|it| !it.is_reversal).count());
+            // These stories pay their months in order, so what stands counts in the order of its runs.
+            let counts = |&(at, it): &(usize, &&Payment)| match payment.is_reversed {
+                true => at < made,
+                false => (it.run, at) <= (payment.run, place),
+            };
+            let so_far = Vec::from_iter(own.iter().enumerate().filter(counts).map(|(_, it)| *it));
             let mut year = self.year_of(index, payment.year);
             year.retain(|it| it.run == 0 || so_far.iter().any(|earlier| earlier.note == it.note));
             let slip = worker.payslip(posting).await.unwrap();

@@ -22,18 +22,10 @@ const idOf = ({ net, is_reversal }: Posting) => `${net} ${is_reversal}`
 export function PayslipCard(account: Account) {
   const { ask, record } = account
   const [count, setCount] = useState(1)
-  const [chosen, setChosen] = useState<string>()
-  const { result: postings, error } = useLoad(async () => {
-    for (let wanted = count; ; wanted++) {
-      const found = await ask('postings', wanted)
-      if (found.length < wanted || found.some((it) => !it.is_reversal)) return found
-    }
-  }, [count, record.paid_at])
-  // An earlier month's reversal must not hide the latest pay.
-  const latest = postings?.find((it) => !it.is_reversal)
-  const shown = chosen ?? (latest && !latest.is_taken_back && idOf(latest))
-  const place = Math.max(postings?.findIndex((it) => idOf(it) === shown) ?? 0, 0)
-  const posting = postings?.[place]
+  // Without an `id`, the newest is shown. What was posted after `seenAt` is news.
+  const [chosen, setChosen] = useState<{ id?: string; seenAt: number }>({ seenAt: record.paid_at })
+  const { result: postings, error } = useLoad(() => ask('postings', count), [count, record.paid_at])
+  const posting = postings?.find((it) => idOf(it) === chosen.id) ?? postings?.[0]
   if (!postings || !posting) {
     return (
       <Card title="Payslip">
@@ -46,15 +38,19 @@ export function PayslipCard(account: Account) {
       </Card>
     )
   }
+  const choose = (id: string) =>
+    setChosen({
+      id: postings.findIndex((it) => idOf(it) === id) > 0 ? id : undefined,
+      seenAt: Math.max(...postings.map((it) => it.block)),
+    })
+  const latest = postings.reduce((one, other) => (other.block > one.block ? other : one))
   const chooser = (
     <div class="row">
       {postings.length > 1 && (
         <select
           aria-label="Pay run"
           value={idOf(posting)}
-          onChange={({ currentTarget: it }) =>
-            setChosen(it.selectedIndex || postings[0]?.is_reversal ? it.value : undefined)
-          }
+          onChange={(event) => choose(event.currentTarget.value)}
         >
           {postings.map((it) => (
             <option key={idOf(it)} value={idOf(it)}>
@@ -73,12 +69,22 @@ export function PayslipCard(account: Account) {
   )
   return (
     <Card title="Payslip" aside={chooser}>
-      <Slip
-        key={`${idOf(posting)} ${posting.corrections}`}
-        {...account}
-        posting={posting}
-        place={place}
-      />
+      {latest !== posting && latest.block > chosen.seenAt && (
+        <Notice tone="info">
+          <div class="row apart">
+            <span>
+              {latest.is_reversal
+                ? 'Your employer has reversed your pay'
+                : 'You have a new payslip'}{' '}
+              for {describePeriod(latest.period)}.
+            </span>
+            <button type="button" onClick={() => choose(idOf(latest))}>
+              Show it
+            </button>
+          </div>
+        </Notice>
+      )}
+      <Slip key={`${idOf(posting)} ${posting.corrections}`} {...account} posting={posting} />
     </Card>
   )
 }
@@ -86,10 +92,10 @@ export function PayslipCard(account: Account) {
 /** `gap` says what the year to date lacks. */
 type Opened = Payslip & { gap?: string }
 
-type SlipProps = Account & { posting: Posting; place: number }
+type SlipProps = Account & { posting: Posting }
 
 function Slip(props: SlipProps) {
-  const { ask, summary, posting, place } = props
+  const { ask, summary, posting } = props
   const isTakenBack = posting.is_taken_back
   const task = useTask<Opened, Progress>()
   const [netAlone, setNetAlone] = useState<bigint>()
@@ -100,7 +106,7 @@ function Slip(props: SlipProps) {
     task.start(async (onProgress, signal) => {
       const { net, is_reversal } = posting
       const first = { handle: net, onValue: setNetAlone }
-      const slip = await ask('payslip', { place, net, is_reversal }, { onProgress, signal, first })
+      const slip = await ask('payslip', { net, is_reversal }, { onProgress, signal, first })
       return slip.lacks_pay_before_move ? { ...slip, gap: LACKS_EARLIER_PAY } : slip
     })
   if (slip && isOnPaper && !isTakenBack)
