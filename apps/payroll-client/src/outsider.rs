@@ -32,13 +32,23 @@ impl<H: Host> Firm<H> {
         let grant = grants.iter().rfind(|grant| grant.year == year).ok_or(Error::NotDisclosed)?;
         let figures = self.open_copies(authority, &grant.figures).await?;
         let [gross, federal, state, social] = std::array::from_fn(|i| Micros(figures[i]));
+        let (outdated_by, is_due) = self.since_grant(worker, year, block).await?;
+        Ok(Taxes { gross, federal, state, social, block, outdated_by, is_due })
+    }
+
+    /// The [`outdated_by`](Taxes::outdated_by) and [`is_due`](Taxes::is_due) of a copy that was granted in `block`.
+    pub async fn since_grant(
+        &self,
+        worker: Address,
+        year: u16,
+        block: u64,
+    ) -> Result<(Option<u32>, bool), Error> {
         // In this order, a reversal meanwhile makes the copy outdated if it no longer makes it due.
         let due = self.payments_due(worker, year).await?;
         let since = self.postings(worker, block, |_| false).await?;
         let runs = in_parallel(since.iter().map(|posting| self.run(posting.run))).await?;
         let outdated_by = since.iter().zip(runs).rfind(|(_, run)| run.year == year).map(|(it, _)| it.run);
-        let is_due = due.iter().any(|due| since.iter().all(|it| it.id() != *due));
-        Ok(Taxes { gross, federal, state, social, block, outdated_by, is_due })
+        Ok((outdated_by, due.iter().any(|due| since.iter().all(|it| it.id() != *due))))
     }
 
     pub(crate) async fn totals_of(&self, run: u32, record: &Run, books: &[i128]) -> Result<Totals, Error> {

@@ -36,6 +36,10 @@ pub(crate) enum Request {
     Granted(()),
     Audit(u32),
     Taxes(#[ts(as = "Hex")] Address, u16),
+    /// Of a copy of a worker's year, with the block of its grant.
+    SinceGrant(#[ts(as = "Hex")] Address, u16, u64),
+    /// Why it looks too early to start this tax year, if it does.
+    EarlyYear(u16),
 }
 
 /// Each has the name of its request.
@@ -55,6 +59,8 @@ pub(crate) enum Answer {
     Granted(Vec<(u32, u64)>),
     Audit(Totals),
     Taxes(Taxes),
+    SinceGrant((Option<u32>, bool)),
+    EarlyYear(Option<String>),
 }
 
 #[derive(Serialize, TS)]
@@ -159,6 +165,10 @@ pub async fn as_anyone(page: Page, firm: String, request: String) -> Json {
         Request::Granted(()) => Answer::Granted(granted(&page, &firm).await?),
         Request::Audit(run) => Answer::Audit(firm.audit(sender, run).await?),
         Request::Taxes(worker, year) => Answer::Taxes(firm.taxes(sender, worker, year).await?),
+        Request::SinceGrant(worker, year, block) => {
+            Answer::SinceGrant(firm.since_grant(worker, year, block).await?)
+        }
+        Request::EarlyYear(next) => Answer::EarlyYear(firm.doubt_about_year(next).await?),
     })
 }
 

@@ -456,7 +456,7 @@ lines: Lines,
  */
 bonus: Micros,
 /**
- * The year up to it, without what was reversed since.
+ * The year up to it, without what was reversed since. Ordinary pay counts in the order of its days.
  */
 to_date: Lines,
 /**
@@ -509,9 +509,9 @@ version: number,
  */
 paid_before: Array<Hex>, problems: Array<Problem>, };
 
-export type Posting = { run: number, is_reversal: boolean, is_taken_back: boolean,
+export type Posting = { run: number, block: number, is_reversal: boolean, is_taken_back: boolean,
 /**
- * How many later reversals have changed its year to date.
+ * It rises whenever its year to date changes.
  */
 corrections: number, net: Hex, period: PayPeriod, };
 
@@ -544,9 +544,9 @@ kept_by?: Hex | null, };
 /**
  * Each has the name of its request.
  */
-export type PublicAnswer = { "summary": Summary } | { "runs": Array<Run> } | { "due": Due } | { "arrived": [Micros, number] } | { "employers_purse": Hex } | { "holds": boolean } | { "unpaid": Unpaid } | { "keys": Keys | null } | { "mistyped": Hex | null } | { "granted": Array<[number, number]> } | { "audit": Totals } | { "taxes": Taxes };
+export type PublicAnswer = { "summary": Summary } | { "runs": Array<Run> } | { "due": Due } | { "arrived": [Micros, number] } | { "employers_purse": Hex } | { "holds": boolean } | { "unpaid": Unpaid } | { "keys": Keys | null } | { "mistyped": Hex | null } | { "granted": Array<[number, number]> } | { "audit": Totals } | { "taxes": Taxes } | { "since_grant": [number | null, boolean] } | { "early_year": string | null };
 
-export type PublicRequest = { "summary": null } | { "runs": null } | { "due": null } | { "arrived": Hex } | { "employers_purse": null } | { "holds": [Hex, Hex] } | { "unpaid": PayPeriod } | { "keys": Hex } | { "mistyped": Hex } | { "granted": null } | { "audit": number } | { "taxes": [Hex, number] };
+export type PublicRequest = { "summary": null } | { "runs": null } | { "due": null } | { "arrived": Hex } | { "employers_purse": null } | { "holds": [Hex, Hex] } | { "unpaid": PayPeriod } | { "keys": Hex } | { "mistyped": Hex } | { "granted": null } | { "audit": number } | { "taxes": [Hex, number] } | { "since_grant": [Hex, number, number] } | { "early_year": number };
 
 export type Purpose = { "hire": { takes_back: boolean, } } | { "terms": null } | { "dismiss": null } | { "pay": { period: string, off_cycle: string, } };
 
@@ -755,7 +755,7 @@ account: Hex, owner: Hex, reader: Hex, recovery: Hex | null, is_employed: boolea
  */
 share_owed: number, credit_version: number, paid_at: number, };
 
-export type WorkerRequest = { "record": null } | { "postings": number } | { "payslip": { place: number, net: Hex, is_reversal: boolean, } } | { "headroom": null } | { "owed": null } | { "uncollected": null } | { "collect": Hex } | { "advance": [Cents, string] } | { "name_spare": { spare: Hex | null, tokens_follow: boolean | null, } } | { "declare_reader": null } | { "recover": { lost: Hex, reader: Hex, are_lost: boolean, } };
+export type WorkerRequest = { "record": null } | { "postings": number } | { "payslip": { net: Hex, is_reversal: boolean, } } | { "headroom": null } | { "owed": null } | { "uncollected": null } | { "collect": Hex } | { "advance": [Cents, string] } | { "name_spare": { spare: Hex | null, tokens_follow: boolean | null, } } | { "declare_reader": null } | { "recover": { lost: Hex, reader: Hex, are_lost: boolean, } };
 
 /**
  * One worker's year before any repayment.

@@ -258,6 +258,10 @@ test('the employer gets year-end statements, and starts the next year', async ()
   await choosePay(page, '2028-01', january('0'))
   await see(card(page, 'Pay run'), /Wrong.*2027/)
   await turnTo(page, 'Reports')
+  if (new Date() < new Date('2027-12-01')) {
+    expect(await act(page, title, 'Start tax year 2028')).toContain('the rest of 2027')
+    await page.getByLabel('No more pay is to count in 2027').check()
+  }
   expect(await act(page, title, 'Start tax year 2028')).toContain('The tax year is 2028')
 })
 

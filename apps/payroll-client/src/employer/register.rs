@@ -67,18 +67,22 @@ impl<H: Host> Employer<H> {
         let staff = self.staff().await?;
         let standings =
             self.firm.standings(period, &staff.iter().map(|it| it.worker).collect::<Vec<_>>()).await?;
-        let payments =
-            staff.iter().map(|it| it.worker).zip(&standings).filter(|(_, it)| !it.entry.run.is_zero());
-        let indexes = BTreeMap::from_iter(payments.clone().map(|(worker, it)| (worker, it.index)));
+        self.lines_of(staff.into_iter().zip(standings).filter(|(_, it)| !it.entry.run.is_zero()).collect())
+            .await
+    }
+
+    /// A line for each of these payments.
+    pub(super) async fn lines_of(
+        &self,
+        paid: Vec<(StaffMember, Standing)>,
+    ) -> Result<Vec<RegisterLine>, Error> {
+        let payments = paid.iter().map(|(it, standing)| (it.worker, standing));
         let amounts = self.amounts_of(payments.clone().collect()).await?;
-        let mut paid: Vec<_> =
-            staff.iter().cloned().zip(standings.iter().map(|it| it.entry.clone())).collect();
-        paid.retain(|(_, entry)| !entry.run.is_zero());
-        if let Some((member, _)) = paid.iter().find(|(_, entry)| !amounts.contains_key(&entry.inputs)) {
+        if let Some((member, _)) = paid.iter().find(|(_, it)| !amounts.contains_key(&it.entry.inputs)) {
             return Err(Error::Unreadable(member.worker));
         }
 
-        let salary = |(it, entry): &(StaffMember, Entry)| Contract::salaryAtCall {
+        let salary = |(it, Standing { entry, .. }): &(StaffMember, Standing)| Contract::salaryAtCall {
             account: it.worker,
             number: entry.salary,
         };
@@ -93,15 +97,15 @@ impl<H: Host> Employer<H> {
         self.amounts_shown(former.map(|((_, it), _)| it).collect(), true).await?;
         let cents = self.open_terms(paid.iter().map(|it| it.0.worker).zip(salaries.iter().copied())).await?;
         let mut rates = BTreeMap::new();
-        for run in paid.iter().map(|(_, entry)| entry.run).collect::<BTreeSet<_>>() {
+        for run in paid.iter().map(|(_, it)| it.entry.run).collect::<BTreeSet<_>>() {
             rates.insert(run, self.firm.run(run.to()).await?.rates);
         }
-        let lines =
-            paid.into_iter().zip(salaries).map(|((StaffMember { worker, name, .. }, entry), salary)| {
-                let amounts = amounts[&entry.inputs];
-                let lines = Lines::of(&amounts, cents[&salary], &rates[&entry.run]);
-                RegisterLine { worker, name, run: entry.run.to(), index: indexes[&worker], amounts, lines }
-            });
+        let lines = paid.into_iter().zip(salaries).map(|((StaffMember { worker, name, .. }, it), salary)| {
+            let Standing { entry, index, .. } = it;
+            let amounts = amounts[&entry.inputs];
+            let lines = Lines::of(&amounts, cents[&salary], &rates[&entry.run]);
+            RegisterLine { worker, name, run: entry.run.to(), index, amounts, lines }
+        });
         Ok(lines.collect())
     }
 

@@ -1,13 +1,14 @@
 //! Each worker's year, as its employer may see it.
 
 use alloy_primitives::{Address, B256};
+use jiff::{Timestamp, tz::TimeZone};
 use serde::Serialize;
 use ts_rs::TS;
 use veilpay_payroll_rules::Hex;
 
 use super::Employer;
 use crate::{
-    Error, Host, Lines,
+    Error, Firm, Host, Lines,
     abi::Contract,
     bindings,
     firm::in_parallel,
@@ -55,6 +56,20 @@ impl YearLine {
 pub(super) struct YearLists {
     pub sums: Vec<B256>,
     extras: Vec<B256>,
+}
+
+impl<H: Host> Firm<H> {
+    /// Why it looks too early to start the tax year `next`, if it does. From December on, the last pay may be out.
+    pub async fn doubt_about_year(&self, next: u16) -> Result<Option<String>, Error> {
+        let (year, now) = (self.summary().await?.year, self.host.now().await?);
+        let now = i64::try_from(now).ok().and_then(|it| Timestamp::from_second(it).ok());
+        let today = now.unwrap_or(Timestamp::MAX).to_zoned(TimeZone::UTC).date();
+        let is_early =
+            next.checked_sub(1) == Some(year) && (i32::from(today.year()), today.month()) < (year.into(), 12);
+        Ok(is_early.then(|| {
+            format!("it is only {today}, and all pay for the rest of {year} would count in tax year {next}, for good")
+        }))
+    }
 }
 
 impl<H: Host> Employer<H> {

@@ -2,7 +2,7 @@
 
 import type { Progress } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
-import { getAddress, isAddressEqual } from 'viem'
+import { type Address, getAddress, isAddressEqual } from 'viem'
 import { parseAddress, parseYear } from '../../format.ts'
 import { POLL_MS } from '../../site.ts'
 import { DecryptionSteps } from '../../ui/DecryptionSteps.tsx'
@@ -90,21 +90,55 @@ function Audit({ ask, run, isDue, isOutdated }: AuditProps) {
   )
 }
 
+/** `grant` is missing if only the firm that this one moved from has granted any. */
+type Copy = Omit<Taxes, 'block'> & {
+  heading: string
+  gap?: string
+  grant?: [Address, number, number]
+}
+
+/** Its marks follow the firm, while its figures stay as they were granted. */
+function TaxCopy({ ask, summary, copy }: Pick<Visit, 'ask' | 'summary'> & { copy: Copy }) {
+  const { result, error } = useLoad(
+    async () => copy.grant && ask('since_grant', copy.grant),
+    [summary.treasury, summary.funded_runs],
+  )
+  const [outdatedBy, isDue] = result ?? [copy.outdated_by, copy.is_due]
+  return (
+    <>
+      <code>{copy.heading}</code>
+      <Failure error={error} />
+      {outdatedBy !== null && (
+        <Notice tone="warn">This worker's year has changed since this copy was granted.</Notice>
+      )}
+      {isDue && (
+        <Notice tone="warn">This includes pay that is due, and may still be reversed.</Notice>
+      )}
+      {copy.gap && <Notice tone="warn">{copy.gap}</Notice>}
+      <Statement columns={columnsOf(copy)} />
+    </>
+  )
+}
+
 function TaxCard({ session, ask, summary }: Visit) {
   const [worker, setWorker] = useState('')
   const [year, setYear] = useState(`${summary.year}`)
-  const task = useTask<Omit<Taxes, 'block'> & { heading: string; gap?: string }, Progress>()
+  const task = useTask<Copy, Progress>()
   const open = () =>
     task.start(async (onProgress, signal) => {
       const [whose, when] = [parseAddress(worker.trim(), "the worker's address"), parseYear(year)]
       // A copy is kept under the address that was hired, also after a recovery.
       const account = (await ask('keys', whose, { signal }))?.account ?? whose
-      const own = () => ask('taxes', [account, when], { onProgress, signal })
+      let grant: Copy['grant']
+      const own = async () => {
+        const taxes = await ask('taxes', [account, when], { onProgress, signal })
+        grant = [account, when, taxes.block]
+        return taxes
+      }
       const which = { worker: getAddress(account), year: when, signal }
       const taxes = await withTaxesBeforeMove(session, summary, which, own)
-      return { ...taxes, heading: `${whose} in ${when}` }
+      return { ...taxes, grant, heading: `${whose} in ${when}` }
     })
-  const { result } = task
   return (
     <Card title="A worker's taxes">
       <p class="muted">For a tax authority that the employer has granted them.</p>
@@ -124,19 +158,7 @@ function TaxCard({ session, ask, summary }: Visit) {
       </div>
       {task.busy && <DecryptionSteps progress={task.status} />}
       <Failure error={task.error} />
-      {result && (
-        <>
-          <code>{result.heading}</code>
-          {result.outdated_by !== null && (
-            <Notice tone="warn">This worker's year has changed since this copy was granted.</Notice>
-          )}
-          {result.is_due && (
-            <Notice tone="warn">This includes pay that is due, and may still be reversed.</Notice>
-          )}
-          {result.gap && <Notice tone="warn">{result.gap}</Notice>}
-          <Statement columns={columnsOf(result)} />
-        </>
-      )}
+      {task.result && <TaxCopy ask={ask} summary={summary} copy={task.result} />}
     </Card>
   )
 }

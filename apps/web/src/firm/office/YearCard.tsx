@@ -71,6 +71,7 @@ export function YearCard(books: Books) {
   const [year, setYear] = useState(summary.year)
   const [opened, setOpened] = useState<Opened>()
   const [shown, setShown] = useState<Known>()
+  const [earlyFor, setEarlyFor] = useState<{ year: number; isMeant: boolean }>()
   const job = useJob()
   const isRunning = year === summary.year
   const statements = opened?.year === year ? opened : undefined
@@ -97,8 +98,15 @@ export function YearCard(books: Books) {
     setYear(chosen)
   }
   const startYear = () =>
-    confirm(`Book all further pay in ${next}? There is no way back to ${summary.year}.`) &&
-    job.start((watch) => carryOut(office, { year: next }, watch, `The tax year is ${next}.`))
+    job.start(async (watch) => {
+      const doubt = await books.ask('early_year', next, watch)
+      if (doubt && earlyFor?.year !== next) setEarlyFor({ year: next, isMeant: false })
+      if (doubt && !(earlyFor?.year === next && earlyFor.isMeant))
+        return { tone: 'bad', words: `Nothing was sent: ${doubt}.` }
+      if (!confirm(`Book all further pay in ${next}? There is no way back to ${summary.year}.`))
+        return { tone: 'idle', words: 'Nothing was changed.' }
+      return carryOut(office, { year: next }, watch, `The tax year is ${next}.`)
+    })
   const save = () =>
     downloadCsv(
       `year-${year}.csv`,
@@ -135,6 +143,16 @@ export function YearCard(books: Books) {
             </>
           )}
         </People>
+      )}
+      {earlyFor?.year === next && (
+        <label class="choice">
+          <input
+            type="checkbox"
+            checked={earlyFor.isMeant}
+            onChange={(event) => setEarlyFor({ year: next, isMeant: event.currentTarget.checked })}
+          />
+          No more pay is to count in {summary.year}.
+        </label>
       )}
       <div class="row apart">
         <button type="button" disabled={job.busy} onClick={lines ? save : open}>

@@ -35,6 +35,9 @@ export function AdvanceCard(account: Account) {
             : 'You no longer work for this firm. Your payslips stay here.'}
         </p>
       )}
+      {record.has_debt && record.is_employed && (
+        <p class="muted">What you owe is repaid from your next pay.</p>
+      )}
       {record.has_debt && (
         <Debt key={`${record.credit_version} ${record.share_owed}`} {...account} />
       )}
@@ -73,6 +76,12 @@ function Drawing({ ask, record }: Account) {
     advance.start(async (_, signal) => {
       const dollars = parseDollars(text)
       const amount = formatMicros(microsOf(dollars))
+      // The client refuses this too, but only after the wallet's prompts.
+      const most = microsOf(seen?.dollars ?? '0')
+      if (isCurrent && microsOf(dollars) > most)
+        throw new Error(
+          `${amount} is more than the ${formatMicros(most > 0n ? most : 0n)} that can still be drawn.`,
+        )
       // Whoever is unsure of an earlier advance must not take a second by mistake.
       const now = await ask('record', null, { signal })
       const earlier = now?.has_debt
@@ -84,7 +93,7 @@ function Drawing({ ask, record }: Account) {
       setText('')
       credit.reset()
       return isNew
-        ? `${amount} advanced. It will be repaid from your next pay.`
+        ? `${amount} advanced.`
         : `${amount} had been advanced already, and nothing more was drawn.`
     })
   const isCurrent = seen !== undefined && seen.version >= record.credit_version
