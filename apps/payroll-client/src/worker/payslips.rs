@@ -7,7 +7,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 use alloy_primitives::{B256, Bytes, aliases::U24};
 use veilpay_payroll_rules::Micros;
 
-use self::order::Order;
+use self::order::{Order, runs_of};
 use super::Worker;
 use crate::{
     Error, Host, HostError, Lines, PayPeriod, Payslip, Posting,
@@ -77,9 +77,7 @@ impl<H: Host> Worker<H> {
         let is_enough = |found: &[Posting]| found.len() >= count && has_newest(found);
         let postings = firm.postings_as_of(latest.as_of, account, 0, is_enough).await?;
 
-        let runs =
-            Vec::from_iter(postings.iter().map(|it| Contract::runOfCall { number: U24::from(it.run) }));
-        let runs = firm.view_each(runs.into_iter()).await?;
+        let runs = runs_of(firm, Vec::from_iter(postings.iter().map(|it| U24::from(it.run)))).await?;
         let (mut orders, mut ranked) = (BTreeMap::from([(year, latest)]), Vec::new());
         for (mut posting, abi::Run { year, .. }) in postings.into_iter().zip(runs) {
             let order = match orders.remove(&year) {

@@ -4,11 +4,17 @@
 //! and in that order February's year to date would be above March's. So ordinary pay counts in the order of its days.
 //! Off-cycle pay may be for any days, even a whole year, and counts from when its run began.
 
-use alloy_primitives::Address;
+use alloy_primitives::{Address, aliases::U24};
 use alloy_sol_types::SolCall;
 use jiff::civil::Date;
 
-use crate::{Error, Firm, Host, PayPeriod, PaymentId, abi::Contract, firm::decode};
+use crate::{
+    Error, Firm, Host, PayPeriod, PaymentId,
+    abi::{Contract, Run},
+    firm::decode,
+};
+
+const RUNS_PER_QUERY: usize = 64;
 
 #[derive(Clone, Copy)]
 pub(super) struct Payment {
@@ -40,8 +46,7 @@ impl Order {
         let outputs = firm.host.view(firm.address(), calls.map(Into::into).to_vec()).await?;
         let as_of = decode::<Contract::workerOfCall>(&outputs[0])?.worker.paidAt.to();
         let year = decode::<Contract::entriesOfCall>(&outputs[1])?;
-        let runs = Vec::from_iter(year.entries.iter().map(|it| Contract::runOfCall { number: it.run }));
-        let runs = firm.view_each(runs.into_iter()).await?;
+        let runs = runs_of(firm, Vec::from_iter(year.entries.iter().map(|it| it.run))).await?;
         let payments = (0..).zip(&year.entries).zip(runs).zip(year.areReversed);
         let payments = payments.map(|(((index, entry), run), is_reversed)| Payment {
             id: PaymentId { run: entry.run.to(), index },
@@ -71,6 +76,16 @@ impl Order {
             after.iter().filter(|it| it.id.index < id.index).copied().collect(),
         ]
     }
+}
+
+/// Its future is `Send`, which that of `view_each` is not.
+pub(super) async fn runs_of<H: Host>(firm: &Firm<H>, numbers: Vec<U24>) -> Result<Vec<Run>, Error> {
+    let calls = Vec::from_iter(numbers.into_iter().map(|number| Contract::runOfCall { number }));
+    let mut runs = Vec::new();
+    for some in calls.chunks(RUNS_PER_QUERY) {
+        runs.extend(firm.view_at(firm.address(), some).await?);
+    }
+    Ok(runs)
 }
 
 /// Each goes before the first that stands and is after it, but never before ordinary pay for earlier days.
