@@ -134,6 +134,18 @@ contract TokenTest is Network {
         _assertNotRelayed(owner, call, until, _signCall(5, owner, call, until));
     }
 
+    function test_afterItsHourASpendIsRelayedOnlyUnderItsOwnersSignature() public {
+        address owner = vm.addr(5);
+        _give(owner, 50);
+        eint check = _transfer(owner, "a", BOB, 20, 30);
+        bytes memory call = abi.encodeCall(Token.finalize, (owner, check, _attest(check)));
+        vm.warp(block.timestamp + 12 hours);
+        uint64 until = uint64(block.timestamp + 13 hours);
+        _assertNotRelayed(vm.addr(6), call, until, _signCall(6, vm.addr(6), call, until));
+        token.relay(owner, call, until, _signCall(5, owner, call, until));
+        vm.assertEq(_holdings(BOB), 20);
+    }
+
     function test_nobodySpendsMoreThanTheBalanceOrKeepsMoreThanTheRest() public {
         _assertNeverFinal(_transfer(ANN, "a", BOB, 1_001, 0));
         _assertNeverFinal(_transfer(ANN, "a", BOB, 1, 1_000));
@@ -217,6 +229,17 @@ contract TokenTest is Network {
         vm.warp(token.spendOf(ANN, _checks[ANN][1]).expiresAt + 1);
         vm.expectPartialRevert(Token.SpendExpired.selector);
         _finalize(ANN, signatures);
+    }
+
+    function test_anOwnerFinalizesItsOwnSpendHoweverSlowFinalityIs() public {
+        bytes memory signatures = _attest(_transfer(ANN, "a", BOB, 300, 700));
+        vm.warp(block.timestamp + 12 hours);
+        vm.prank(BOB);
+        vm.expectPartialRevert(Token.SpendExpired.selector);
+        _finalize(ANN, signatures);
+        vm.prank(ANN);
+        _finalize(ANN, signatures);
+        vm.assertTrue(token.movementOf(ANN, "a").kind == Token.Kind.Transfer);
     }
 
     function test_anAssetThatTakesAFeeOrCallsBackMintsNothing() public {

@@ -49,6 +49,7 @@ function hashesIn(folder, modules) {
 }
 const firstCodes = [
   hashesIn('artifacts', ['Readers', 'Staff', 'Money', 'Views', 'Payments', 'Office']),
+  hashesIn('released/45467612', ['Readers', 'Staff', 'Money', 'Views', 'Payments', 'Office']),
   hashesIn('released/4cd33282', ['Readers', 'Staff', 'Views', 'Payments', 'Office']),
 ]
 exports.push(`export const firstCodes = ${JSON.stringify(firstCodes)} as const\n`)

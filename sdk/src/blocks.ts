@@ -164,3 +164,15 @@ export async function getLedgerTime(ledger: Client): Promise<bigint> {
   ])
   return next && next.timestamp > newest.timestamp ? next.timestamp : newest.timestamp
 }
+
+/** How long blocks now take to become final, in the ledger's seconds. As `Rpc::finality_s` of `crates/chain`. */
+export async function getFinalityS(ledger: Client): Promise<number> {
+  const last = await getBlock(ledger, { blockTag: 'finalized' })
+  const head = await getBlock(ledger)
+  const blockNumber = 2n * last.number - head.number
+  if (blockNumber >= last.number) return 0
+  const first = await untilFound(() =>
+    getBlock(ledger, { blockNumber: blockNumber < 0n ? 0n : blockNumber }),
+  )
+  return Math.min(Number(head.timestamp - last.timestamp), Number(last.timestamp - first.timestamp))
+}

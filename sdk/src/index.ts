@@ -36,6 +36,7 @@ export {
   type BlockId,
   getAncestorHash,
   getFinalHash,
+  getFinalityS,
   getLedgerTime,
   getNewestBlock,
   MAX_FORK_BLOCKS,

@@ -19,6 +19,7 @@ mod sample;
 mod seat;
 mod status;
 mod testimony;
+mod timeout_arg;
 mod token;
 mod upgrade;
 

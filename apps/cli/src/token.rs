@@ -25,6 +25,7 @@ use crate::{
     output::Output,
     parties::send_within,
     payroll::{failures::of_token, party::conclude},
+    timeout_arg::TimeoutArg,
 };
 
 #[derive(Subcommand)]
@@ -129,9 +130,8 @@ pub struct Party {
     key: PathBuf,
     #[command(flatten)]
     network: NetworkArg,
-    /// How long to wait
-    #[arg(long, default_value_t = 180, value_name = "SECONDS")]
-    timeout: u64,
+    #[command(flatten)]
+    timeout: TimeoutArg,
 }
 
 #[derive(Serialize)]
@@ -299,7 +299,7 @@ async fn move_money(
 
 /// No ERC-20 lets anybody claim what went to a mistyped address.
 async fn refuse_unused(party: &Party, to: Address) -> Result<()> {
-    let (client, owner) = party.connect().await?;
+    let (client, owner, _) = party.connect().await?;
     if to == owner.address() || is_in_use(client.rpc(), to).await.map_err(of_token)? {
         return Ok(());
     }
@@ -346,7 +346,7 @@ async fn uncollected(worker: &Worker<Native>) -> Result<Option<Micros>> {
 }
 
 async fn create(asset: Option<Address>, party: &Party, output: Output) -> Result<Report> {
-    let (client, identity) = party.connect().await?;
+    let (client, identity, timeout) = party.connect().await?;
     let creator = Sender::new(&watch(&client).await?, identity);
     output.progress("Waiting for finality");
     let create = async {
@@ -361,7 +361,7 @@ async fn create(asset: Option<Address>, party: &Party, output: Output) -> Result
         Token::create(&client, &creator, asset).await
     };
     let created =
-        send_within(party.timeout, "Run the same command again", async { Ok(create.await) }).await?;
+        send_within(timeout.as_secs(), "Run the same command again", async { Ok(create.await) }).await?;
     let token = created.map_err(of_token)?;
     Ok(Report::Created { token: token.address(), asset: token.asset() })
 }
@@ -371,11 +371,10 @@ async fn watch(client: &Client) -> Result<Watcher> {
 }
 
 impl Party {
-    async fn connect(&self) -> Result<(Client, Arc<Identity>)> {
+    async fn connect(&self) -> Result<(Client, Arc<Identity>, Duration)> {
         let identity = identity_file::read(&self.key).map_err(|error| Exit::BadInput.because(error))?;
-        let client = Client::connect_within(self.network.read()?, Duration::from_secs(self.timeout))
-            .await
-            .map_err(|error| of_token(error.into()))?;
-        Ok((client, Arc::new(identity)))
+        let (client, timeout) =
+            self.timeout.connect(self.network.read()?, 180).await.map_err(|error| of_token(error.into()))?;
+        Ok((client, Arc::new(identity), timeout))
     }
 }

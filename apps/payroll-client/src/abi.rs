@@ -30,9 +30,7 @@ pub(crate) mod network {
 
         function appThatGranted(address reader, bytes32[] list) returns (address);
         function checkSignatures(bytes32 handle, int256 value, bytes signatures);
-        function sponsorOf(address app) returns (address);
-        function hasAgreedToSponsor(address sponsor, address app) returns (bool);
-        function setSponsorship(address app, bool isAgreed);
+        function codeOf(bytes32 name) returns (address);
         function originOf(address app) returns (address creator, bytes32 codeHash);
         function create(bytes code, bytes arguments, bytes32 salt) returns (address);
     }

@@ -7,20 +7,28 @@ use futures::future::try_join_all;
 use crate::{Error, Firm, Host, HostError, abi::network};
 
 impl<H: Host> Firm<H> {
-    /// Signatures count only while their signers sit. So if a change of members overtakes them, the newcomers are asked.
     pub(crate) async fn send_attested<C: SolCall>(
         &self,
         checks: &[B256],
         call: impl Fn(&[Bytes]) -> C,
     ) -> Result<(), Error> {
+        self.with_attestations(checks, |it| self.send(call(&it))).await.map(drop)
+    }
+
+    /// Signatures count only while their signers sit. So if a change of members overtakes them, the newcomers are asked.
+    pub(crate) async fn with_attestations<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        checks: &[B256],
+        send: impl Fn(Vec<Bytes>) -> F,
+    ) -> Result<T, Error> {
         let signatures = self.zeros(checks).await?;
-        match self.send(call(&signatures)).await {
+        match send(signatures.clone()).await {
             Err(Error::Host(HostError::Reverted(_) | HostError::Unknown(_)))
                 if self.are_void(checks, &signatures).await =>
             {
-                self.send(call(&self.zeros(checks).await?)).await.map(drop)
+                send(self.zeros(checks).await?).await
             }
-            sent => sent.map(drop),
+            sent => sent,
         }
     }
 

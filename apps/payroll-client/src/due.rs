@@ -48,7 +48,7 @@ pub struct Waiting {
 }
 
 impl Waiting {
-    /// Whether it is the withdrawal of nothing with which the code of 0.2.0 calls one off.
+    /// Whether it is the withdrawal of nothing with which 0.2.0 called one off.
     pub fn is_called_off(&self) -> bool {
         self.key[16..] == [0; 16]
     }
@@ -75,8 +75,13 @@ impl Due {
 impl<H: Host> Firm<H> {
     /// What is due now.
     pub async fn due(&self) -> Result<Due, Error> {
-        let version = self.dues().await?.map_or(0, |it| it.version);
+        let version = self.view_if_known(Contract::duesCall {}).await?.map_or(0, |it| it.version);
         Ok(Due { version, ..self.due_and_summary().await?.0 })
+    }
+
+    /// Whether the withdrawal that waits is from before a restore of the ledger. Nothing is paid until it is called off.
+    pub async fn is_withdrawal_void(&self) -> Result<bool, Error> {
+        Ok(self.view_if_known(Contract::isWithdrawalVoidCall {}).await? == Some(true))
     }
 
     /// Both of one block, without the version.

@@ -79,11 +79,6 @@ pub enum Error {
     MayBeDrawn(String),
     #[error("a run is held, since an officer cancelled or held it after it was sent. Only a release pays it")]
     RunStopped,
-    #[error(
-        "nothing more of that proposal can be sent, but the withdrawal to {0} still waits. If that is the proposal's, \
-         call it off by itself"
-    )]
-    WithdrawalLeft(Address),
     #[error("that proposal would last over four days, so it is not as the employer's program wrote it")]
     ProposalTooLong,
     #[error("that proposal asks for something that cannot be put into words, so nobody should approve it")]
@@ -281,8 +276,8 @@ fn explain(refusal: &Refusal) -> String {
         }
         Refusal::NotMoved(_) => "this firm has not taken over from another".into(),
         Refusal::UnknownFunction(_) => {
-            "this network still runs the contracts of 0.2.0. Its key nodes must first release \
-            this program's code, with `veilpay network deploy-code` and `veilpay committee release`"
+            "this network runs an earlier release's contracts, which this program only reads. Its key nodes upgrade \
+            them with `veilpay network deploy-code` and `veilpay committee release`. Until then, use the earlier program"
                 .into()
         }
         // Only a faulty client meets the others.

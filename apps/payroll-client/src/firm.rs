@@ -9,7 +9,7 @@ use ts_rs::TS;
 use veilpay_payroll_rules::{Cents, Hex, Micros};
 
 use crate::{
-    Error, Host, HostError, Message, Names, Network, Opening, PayPeriod, PaymentId,
+    Error, Host, HostError, Message, Names, Network, Opening, PayPeriod, PaymentId, Proposal,
     abi::{Contract, Contract::ContractErrors as Refusal, Holds, Rates, Run, Views, network, token},
     bindings,
     lineage::Lineage,
@@ -25,7 +25,9 @@ const IN_FLIGHT: usize = 32;
 pub(crate) const TRIES_UNDER_CHANGE: usize = 16;
 const READS_UNDER_CHANGE: usize = 5;
 /// How long a signature that is sent at once stays good.
-pub(crate) const VALIDITY_S: u64 = 3_600;
+const VALIDITY_S: u64 = 3_600;
+/// So often an approval may wait for finality before its last step is sent: for deposits, covers and renewals.
+const FINALITIES_PER_APPROVAL: u64 = 8;
 
 /// A genuine firm, and the host that reaches it.
 #[derive(Clone)]
@@ -71,21 +73,9 @@ impl Founding {
         let own = Bytes::from([own.abi_encode_params(), backing.unwrap_or_default()].concat());
         let name = B256::right_padding_from(b"payroll");
         let arguments = (network.decryption, network.releases, name, own).abi_encode_params();
-        network.creation(employer, code, arguments, keccak256(&self.reference))
-    }
-}
-
-impl Network {
-    /// An application's address, and the call to the app registry with which `creator` creates it.
-    pub(crate) fn creation(
-        &self,
-        creator: Address,
-        code: Vec<u8>,
-        arguments: Vec<u8>,
-        salt: B256,
-    ) -> (Address, Bytes) {
-        let own_salt = keccak256((creator, keccak256(&code), salt).abi_encode());
-        let address = self.app_registry.create2_from_code(own_salt, [&code[..], &arguments].concat());
+        let salt = keccak256(&self.reference);
+        let own_salt = keccak256((employer, keccak256(&code), salt).abi_encode());
+        let address = network.app_registry.create2_from_code(own_salt, [&code[..], &arguments].concat());
         (
             address,
             network::createCall { code: code.into(), arguments: arguments.into(), salt }.abi_encode().into(),
@@ -109,12 +99,9 @@ impl<H: Host> Firm<H> {
         self.view(Contract::summaryCall {}).await
     }
 
-    /// The holds, and the version that a release names. `None` while the network still runs the code of 0.2.0.
-    pub async fn dues(&self) -> Result<Option<Holds::Dues>, Error> {
-        match self.view(Contract::duesCall {}).await {
-            Err(Error::Refused(Refusal::UnknownFunction(_))) => Ok(None),
-            dues => dues.map(Some),
-        }
+    /// The holds, and the version that a release names.
+    pub async fn dues(&self) -> Result<Holds::Dues, Error> {
+        self.view(Contract::duesCall {}).await
     }
 
     /// What waits for `account` at a token: the sum that was wrapped for it, and how many secret credits.
@@ -136,6 +123,11 @@ impl<H: Host> Firm<H> {
             return Ok(false);
         }
         self.send(Contract::remitCall { payee }).await.map(|_| true)
+    }
+
+    /// How long an approval that is sent at once stays good: an hour, or longer where finality is slow.
+    pub(crate) async fn validity_s(&self) -> Result<u64, Error> {
+        Ok((FINALITIES_PER_APPROVAL * self.host.finality_s().await?).clamp(VALIDITY_S, Proposal::VALID_S))
     }
 
     /// Whether its creation is final. An address without code answers every call with nothing.
@@ -233,6 +225,14 @@ impl<H: Host> Firm<H> {
         Ok(self.view_at(self.address, &[call]).await?.remove(0))
     }
 
+    /// The same for a reader, who must not be stopped by a view that an earlier release's code lacks.
+    pub async fn view_if_known<C: SolCall>(&self, call: C) -> Result<Option<C::Return>, Error> {
+        match self.view(call).await {
+            Err(Error::Refused(Refusal::UnknownFunction(_))) => Ok(None),
+            found => found.map(Some),
+        }
+    }
+
     pub(crate) async fn view_each<C: SolCall>(
         &self,
         calls: impl Iterator<Item = C>,
@@ -301,9 +301,10 @@ impl<H: Host> Firm<H> {
     pub(crate) async fn send(&self, call: impl SolCall) -> Result<Vec<Log>, Error> {
         let (call, actor) = (Bytes::from(call.abi_encode()), self.host.actor());
         match self.send_itself(call.clone()).await {
-            Err(Error::Refused(Refusal::NotAnOfficer(_))) if actor != self.host.sender() => {
-                self.relay(actor, call).await
-            }
+            // Once the hour is over in which anyone may finish a request, only its maker may.
+            Err(Error::Refused(
+                Refusal::NotAnOfficer(_) | Refusal::FundingExpired(_) | Refusal::AdvanceExpired(_),
+            )) if actor != self.host.sender() => self.relay(actor, call).await,
             sent => sent,
         }
     }

@@ -36,6 +36,16 @@ pub trait Host: Clone {
     /// seconds. Contracts judge by that, whatever this machine's clock says.
     async fn now(&self) -> Result<u64, HostError>;
 
+    /// How long the ledger's blocks now take to become final, in its own seconds.
+    async fn finality_s(&self) -> Result<u64, HostError> {
+        Ok(0)
+    }
+
+    /// A host may remember a success.
+    async fn check_version(&self) -> Result<(), HostError> {
+        crate::check_version(self).await
+    }
+
     /// The most gas that one transaction should ask of this ledger.
     async fn most_gas(&self) -> Result<u64, HostError>;
 
@@ -82,7 +92,8 @@ pub trait Host: Clone {
     async fn receipt(&self, transaction: B256) -> Result<Vec<Log>, HostError>;
 
     /// Sends a transaction, and gives its logs once it is final. Without `gas`, it is estimated. Hundreds of calls may be
-    /// made at once, and the host lets into the ledger's pool as many as suit it.
+    /// made at once, and the host lets into the ledger's pool as many as suit it. It sends nothing unless
+    /// [`check_version`](Self::check_version) passes.
     async fn send(&self, to: Address, data: Bytes, gas: Option<u64>) -> Result<Vec<Log>, HostError>;
 
     /// The same from the actor's own account, for a contract that takes no signed calls.

@@ -27,11 +27,11 @@ mod moving;
 mod outsider;
 mod overtaken;
 mod progress;
-mod restores;
 mod secret;
 mod statement;
 mod typos;
 mod unpaid;
+mod version;
 mod witness;
 mod worker;
 
@@ -59,5 +59,6 @@ pub use veilpay_payroll_rules::{
     Cutoff, EarlierPeriod, means,
     sheet::{Amounts, Items, NewTerms, Newcomer, Pay},
 };
+pub use version::check_version;
 pub use witness::{Sum, Unit};
 pub use worker::{Holder, WholeYear, Worker};

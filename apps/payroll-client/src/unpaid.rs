@@ -31,11 +31,15 @@ impl<H: Host> Firm<H> {
         let standings = self.standings(period, &staff).await?.into_iter().zip(staff);
         let lacking = standings.filter(|(it, _)| u32::from(it.daysPaid) < period.dates.days());
         let lacking = Vec::from_iter(lacking.map(|(_, it)| it));
-        if lacking.is_empty() || self.dues().await?.is_none() {
-            return Ok(Unpaid { missed: lacking, hired_since: Vec::new() });
-        }
+        let hires = match self.view_list(&lacking, |accounts| Contract::hiredAfterCall { accounts }).await {
+            Ok(hires) if !hires.is_empty() => hires,
+            // The code of 0.2.0 does not say when it hired.
+            Ok(_) | Err(Error::Refused(Contract::ContractErrors::UnknownFunction(_))) => {
+                return Ok(Unpaid { missed: lacking, hired_since: Vec::new() });
+            }
+            Err(error) => return Err(error),
+        };
         let latest = self.runs().await?.into_iter().rfind(|(_, it)| PayPeriod::of(it).is_same(period));
-        let hires = self.view_list(&lacking, |accounts| Contract::hiredAfterCall { accounts }).await?;
         let mut unpaid = Unpaid::default();
         for (account, runs_before) in lacking.into_iter().zip(hires) {
             match latest {

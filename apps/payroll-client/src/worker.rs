@@ -104,10 +104,10 @@ impl<H: Host> Worker<H> {
     /// The code of 0.2.0 let an employer leave more payments unsummed than a call can replay.
     async fn sum_up(&self) -> Result<(), Error> {
         let (firm, account) = (&self.firm, self.account);
-        let unsummed = match firm.view(Contract::unsummedOfCall { account }).await {
-            Ok(0..=MOST_UNSUMMED) | Err(Error::Refused(Refusal::UnknownFunction(_))) => return Ok(()),
-            unsummed => unsummed?,
-        };
+        let unsummed = firm.view(Contract::unsummedOfCall { account }).await?;
+        if unsummed <= MOST_UNSUMMED {
+            return Ok(());
+        }
         let (latest, calls) = match self.postings(1).await {
             Err(Error::Host(HostError::Pruned)) => (Vec::new(), unsummed.div_ceil(SUMMED_PER_CALL)),
             last => (last?.iter().flat_map(Posting::sums).copied().collect(), 1),

@@ -179,7 +179,7 @@ pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
         Request::Release(seen) => employer.release(&seen).await.map(Answer::Release)?,
         Request::ShowWithdrawal(()) => employer.show_withdrawal().await.map(Answer::ShowWithdrawal)?,
         Request::CallOff(seen) => employer.call_off(seen).await.map(Answer::CallOff)?,
-        Request::Cancel(file) => employer.cancel_file(&file).await.map(Answer::Cancel)?,
+        Request::Cancel(file) => employer.cancel(&file.outline()).await.map(Answer::Cancel)?,
         Request::DepositReference(cents, reference) => {
             employer.deposit_reference(cents, &reference).await.map(Answer::DepositReference)?
         }

@@ -1,9 +1,11 @@
 //! The client's [`Host`], as `apps/web/src/firm/host.ts` provides it.
 
+use std::cell::Cell;
+
 use alloy_primitives::{Address, B256, Bytes, Log};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use veilpay_payroll_client::{
-    Host, HostError, Message, Network, Opened, Opening, Plaintext, Progress, TxLog,
+    Host, HostError, Message, Network, Opened, Opening, Plaintext, Progress, TxLog, check_version,
 };
 use wasm_bindgen::prelude::*;
 
@@ -18,6 +20,11 @@ extern "C" {
 
     #[wasm_bindgen(method)]
     async fn ask(this: &Page, method: &str, arguments: &str) -> JsValue;
+}
+
+thread_local! {
+    /// A page serves one network.
+    static HAS_PRESENT_CODE: Cell<bool> = const { Cell::new(false) };
 }
 
 #[derive(Deserialize)]
@@ -93,6 +100,18 @@ impl Host for Page {
         self.later("now", NONE).await
     }
 
+    async fn finality_s(&self) -> Result<u64, HostError> {
+        self.later("finalityS", NONE).await
+    }
+
+    async fn check_version(&self) -> Result<(), HostError> {
+        if !HAS_PRESENT_CODE.get() {
+            check_version(self).await?;
+            HAS_PRESENT_CODE.set(true);
+        }
+        Ok(())
+    }
+
     async fn most_gas(&self) -> Result<u64, HostError> {
         self.later("mostGas", NONE).await
     }
@@ -141,10 +160,12 @@ impl Host for Page {
     }
 
     async fn send(&self, to: Address, data: Bytes, gas: Option<u64>) -> Result<Vec<Log>, HostError> {
+        self.check_version().await?;
         self.later("send", (to, data, gas)).await
     }
 
     async fn send_as_actor(&self, to: Address, data: Bytes) -> Result<Vec<Log>, HostError> {
+        self.check_version().await?;
         self.later("sendAsVisitor", (to, data)).await
     }
 

@@ -22,7 +22,7 @@ use tokio::{
 use veilpay_chain::{Rpc, RpcError, SendError, Sender, Tag, Tx, Watcher, until_found};
 use veilpay_client::{AppCode, Client, Error as ClientError, carry_inputs};
 use veilpay_payroll_client::{
-    Employer, Founding, Host, HostError, Message, Network, Opened, Opening, Plaintext, TxLog,
+    Employer, Founding, Host, HostError, Message, Network, Opened, Opening, Plaintext, TxLog, check_version,
     earlier_reader_secret, reader_secret,
 };
 use veilpay_payroll_rules::is_contract;
@@ -78,6 +78,7 @@ struct Shared {
     sender: OnceCell<Sender>,
     relayer: OnceLock<Fallback>,
     pool: Semaphore,
+    has_present_code: OnceCell<()>,
     has_changed: AtomicBool,
     only_reads: AtomicBool,
     snapshot: Mutex<Option<Snapshot>>,
@@ -128,6 +129,7 @@ impl Native {
             sender,
             relayer: OnceLock::new(),
             pool,
+            has_present_code: OnceCell::new(),
             has_changed: false.into(),
             only_reads: false.into(),
             snapshot: Mutex::default(),
@@ -137,6 +139,11 @@ impl Native {
     /// The network's client.
     pub fn client(&self) -> &Client {
         &self.0.client
+    }
+
+    /// That of each decryption, and each wait for a transaction.
+    pub fn timeout(&self) -> Duration {
+        self.0.timeout
     }
 
     /// Who acts: the wallet, if there is one.
@@ -230,6 +237,7 @@ impl Native {
 
     /// Creates a firm unless it exists. This key becomes its employer and its sponsor.
     pub async fn found(&self, founding: &Founding, name: &str) -> Result<Employer<Self>, Error> {
+        self.check_version().await.map_err(veilpay_payroll_client::Error::from)?;
         let (address, _) = founding.creation(&self.network(), self.sender());
         let (sponsored, created) =
             tokio::join!(self.sponsor(address), Employer::create(self.clone(), founding, name));
@@ -390,6 +398,14 @@ impl Host for Native {
             .max(next.map_or(0, |PendingBlock { timestamp }| timestamp.to())))
     }
 
+    async fn finality_s(&self) -> Result<u64, HostError> {
+        self.patiently(|| self.client().rpc().finality_s()).await.map_err(failure)
+    }
+
+    async fn check_version(&self) -> Result<(), HostError> {
+        self.0.has_present_code.get_or_try_init(|| check_version(self)).await.copied()
+    }
+
     async fn most_gas(&self) -> Result<u64, HostError> {
         Ok(self.patiently(|| self.client().rpc().header(Tag::Latest)).await.map_err(failure)?.most_tx_gas())
     }
@@ -473,6 +489,7 @@ impl Host for Native {
     }
 
     async fn send(&self, to: Address, data: Bytes, gas: Option<u64>) -> Result<Vec<Log>, HostError> {
+        self.check_version().await?;
         let sent = match self.0.relayer.get() {
             Some(relayer) => self.relay(relayer, to, data).await,
             None => self.transact(gas.into_iter().fold(call_to(to, data), Tx::gas)).await,

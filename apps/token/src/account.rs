@@ -110,14 +110,12 @@ impl Account {
     /// it held anything.
     pub async fn claim(&self, typed: Address, to: Address) -> Result<bool, Error> {
         let claim = async {
+            self.token.check_version().await?;
             self.sender.wait_for_earlier().await?;
             if !self.token.can_reach(Movement::Transfer, to).await? {
                 return Err(Error::InvalidRecipient(to));
             }
             let held = self.token.holdings(typed, Tag::Finalized).await?;
-            if held.needs_release {
-                return Err(Error::NeedsRelease);
-            }
             let has_more = held.available.is_some() || held.deposited != 0;
             let calls = held.credits.len().div_ceil(CREDITS_PER_CLAIM).max(has_more.into());
             // The oldest first, since a stranger can only add to the end.
@@ -162,12 +160,12 @@ impl Account {
     /// What the asset kept of the final withdrawal under `reference`.
     pub async fn fee_of(&self, reference: &str) -> Result<u64, Error> {
         let call = feeOfCall { account: self.owner.address(), key: keccak256(reference) };
-        Ok(self.token.read_if_released(&call, Tag::Finalized).await?.unwrap_or(0))
+        self.token.read(&call, Tag::Finalized).await
     }
 
     async fn former_user_of(&self, key: B256, block: Tag) -> Result<Option<Address>, Error> {
         let call = formerUserOfCall { account: self.owner.address(), key };
-        Ok(self.token.read_if_released(&call, block).await?.filter(|it| !it.is_zero()))
+        Ok(Some(self.token.read(&call, block).await?).filter(|it| !it.is_zero()))
     }
 
     async fn send(&self, to: Address, call: Bytes) -> Result<Pending, Error> {
@@ -191,6 +189,7 @@ impl Account {
 impl Attempt<'_> {
     async fn run(&mut self) -> Result<Outcome, Error> {
         let Account { token, sender, .. } = self.account;
+        token.check_version().await?;
         loop {
             sender.wait_for_earlier().await?;
             let block = token.client.rpc().header(Tag::Finalized).await?.tag();
@@ -228,9 +227,6 @@ impl Attempt<'_> {
         }
         if colleagues.is_none() {
             return Ok(false);
-        }
-        if account.token.holdings(account.owner.address(), block).await?.needs_release {
-            return Err(Error::NeedsRelease);
         }
         if account.token.read(&isDepositedCall { to, key, amount }, block).await? {
             return Ok(true);
@@ -331,11 +327,8 @@ impl Attempt<'_> {
             return Err(Error::TooLittle { has });
         }
         let is_short = at_hand < amount;
-        if held.needs_release && is_short {
-            return Err(Error::NeedsRelease);
-        }
         if let Some(call) = held.application(&credits)
-            && (is_short || !self.has_applied && !held.needs_release)
+            && (is_short || !self.has_applied)
         {
             account.transact(account.own(data(call)).await?).await?;
             self.has_applied = true;
@@ -369,7 +362,8 @@ impl Attempt<'_> {
         let signatures =
             token.client.decrypt_public(&[check]).timeout(token.timeout).await?.signatures.remove(0);
         let call = finalizeCall { from: owner.address(), check: check.0, signatures };
-        account.transact(data(call)).await
+        // Finality may have taken longer than the hour in which anyone may finalize.
+        account.transact(account.own(data(call)).await?).await
     }
 
     async fn request(&self, balance: &Opened) -> Result<Bytes, Error> {

@@ -31,8 +31,6 @@ pub(crate) struct Holdings {
     pub available: Option<Handle>,
     pub deposited: u64,
     pub credits: Vec<Handle>,
-    /// The token's code lets no owner pick its credits, so it is only read.
-    pub needs_release: bool,
 }
 
 impl Token {
@@ -46,12 +44,12 @@ impl Token {
             else {
                 let credits =
                     self.read(&pendingOfCall { account }, block).await?.into_iter().map(Handle).collect();
-                return Ok(Holdings { available, deposited: 0, credits, needs_release: true });
+                return Ok(Holdings { available, deposited: 0, credits });
             };
             let is_last = found.page.len() < CREDITS_PER_PAGE;
             credits.extend(found.page.into_iter().map(Handle));
             if is_last {
-                return Ok(Holdings { available, deposited: found.deposited, credits, needs_release: false });
+                return Ok(Holdings { available, deposited: found.deposited, credits });
             }
         }
     }

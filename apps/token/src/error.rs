@@ -23,8 +23,8 @@ pub enum Error {
     )]
     UsedByFormerKey(Address),
     #[error(
-        "this network still runs the contracts of 0.2.0. Its key nodes must first release this program's code, with \
-         `veilpay network deploy-code` and `veilpay committee release`"
+        "this network runs an earlier release's contracts, which this program only reads. Its key nodes upgrade them \
+         with `veilpay network deploy-code` and `veilpay committee release`. Until then, use the earlier program"
     )]
     NeedsRelease,
     #[error("this account has no gas, and the relayer cannot be reached")]

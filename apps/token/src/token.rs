@@ -12,11 +12,14 @@ use veilpay_protocol::{Contracts, Handle, Identity, code_name};
 
 use crate::Error;
 use crate::abi::TestDollar::balanceOfCall;
-use crate::abi::Token::{UnfitAsset, assetCall, dedicatedToCall};
+use crate::abi::Token::{UnfitAsset, assetCall, codeVersionCall, dedicatedToCall};
 
 /// Its name in `Releases`.
 const NAME: &str = "token";
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// As in `Upgradeable.sol`.
+const CODE_VERSION: u64 = 4;
 
 static PROXY: LazyLock<AppCode> =
     LazyLock::new(|| code(include_str!("../../../contracts/artifacts/Proxy.bin")));
@@ -124,6 +127,12 @@ impl Token {
         Ok(said.is_some_and(|it| !it.is_zero() && it != party))
     }
 
+    /// Fails while the network runs an earlier release's code, which is only read.
+    pub(crate) async fn check_version(&self) -> Result<(), Error> {
+        let version = self.read_if_released(&codeVersionCall, Tag::Finalized).await?;
+        if version >= Some(U256::from(CODE_VERSION)) { Ok(()) } else { Err(Error::NeedsRelease) }
+    }
+
     /// The token grants each value by itself.
     pub(crate) async fn decrypt(&self, owner: &Identity, handles: &[Handle]) -> Result<Vec<Opened>, Error> {
         let read = self.client.decrypt(owner, handles).grants([]).unfolded();
@@ -134,7 +143,7 @@ impl Token {
         Ok(self.client.rpc().call(self.address(), call, block).await?)
     }
 
-    /// `None` while the network runs the code of 0.2.0, which lacks this view.
+    /// `None` while the network runs an earlier release's code that lacks this view.
     pub(crate) async fn read_if_released<C: SolCall>(
         &self,
         call: &C,

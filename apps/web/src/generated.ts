@@ -535,11 +535,7 @@ export type ProposalFile = { firm: Hex, root: Hex, terms_version: number, expire
 /**
  * The second approver's. It is empty until then.
  */
-countersignature: Hex, continues?: Array<number>, sealed: Hex,
-/**
- * Who created the keeper of its key, if it was made under the code of 0.2.0.
- */
-kept_by?: Hex | null, };
+countersignature: Hex, continues?: Array<number>, sealed: Hex, };
 
 /**
  * Each has the name of its request.

@@ -65,13 +65,15 @@ abstract contract Credit is Coverage, Idempotency {
         emit AdvanceRequested(request.account, check, version);
     }
 
-    /// @notice Pays out a requested advance, once and within an hour. Anyone may bring the signatures.
+    /// @notice Pays out a requested advance, once. Anyone may bring the signatures within an hour,
+    /// and the worker however long they took.
     /// @dev The treasury is charged by the pay that repays the advance, or by a dismissal. Were it
     /// charged here, the employer could read each advance from it.
     function settleAdvance(eint check, bytes calldata signatures) external {
         Advance memory advance = _requests[_idOfRequest(check)];
         require(advance.account != address(0), UnknownAdvance(check));
-        require(block.timestamp <= advance.expiresAt, AdvanceExpired());
+        bool isInTime = block.timestamp <= advance.expiresAt;
+        require(isInTime || _sender() == _ownerOf(advance.account), AdvanceExpired());
         Worker storage worker = _workers[advance.account];
         // Of two draws on one headroom, the first to settle makes the other stale.
         require(advance.creditVersion == worker.creditVersion, StaleHeadroom(worker.creditVersion));

@@ -59,9 +59,10 @@ abstract contract Fundings is Sums, Treasury, Holds, Payees {
     }
 
     /// @notice Makes every due payment a paid one, and credits the payees, unless more than deposits has
-    /// changed the treasury, or a run is held. Anyone may, within an hour of a request or a release.
+    /// changed the treasury, or a run is held. Anyone may, within an hour of a request or a release,
+    /// and the officers and their reader however long the signatures took.
     /// @dev The input takes the treasury's place, so that its bound starts afresh.
-    function finalizeFunding(eint[] calldata checks, bytes[] calldata signatures) external {
+    function finalizeFunding(eint[] calldata checks, bytes[] calldata signatures) public {
         bytes32 id = _idOf(checks);
         Funding memory funding = _fundings[id];
         bool isUnchanged = _isSame(funding.basis, _treasury);
@@ -86,6 +87,14 @@ abstract contract Fundings is Sums, Treasury, Holds, Payees {
             _payWithdrawal();
         }
         emit Funded(_fundedRuns = _runCount, _treasury);
+    }
+
+    /// @notice Both in one transaction, so that the release cannot lapse while it waits to be final.
+    function releaseAndFinalize(uint64 version, eint[] calldata checks, bytes[] calldata signatures)
+        external
+    {
+        release(version);
+        finalizeFunding(checks, signatures);
     }
 
     function _request(eint basis, Witness[] calldata witnesses, Funding memory funding)

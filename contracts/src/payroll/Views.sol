@@ -2,6 +2,7 @@
 pragma solidity ^0.8.28;
 
 import {eint} from "../Veil.sol";
+import {CODE_VERSION} from "../upgrades/Upgradeable.sol";
 import {Bindings} from "./Bindings.sol";
 import {PaidDays} from "./PaidDays.sol";
 import {Sums} from "./Sums.sol";
@@ -65,6 +66,11 @@ abstract contract Views is Sums {
     }
 
     error ProgramOutdated();
+
+    /// @notice That of its code, which it can also be asked directly.
+    function codeVersion() external pure returns (uint256) {
+        return CODE_VERSION;
+    }
 
     function summary() external view returns (Summary memory s) {
         (s.officers, s.rates, s.year, s.termsVersion) = (_officers, _rates, _year, _signedVersion());

@@ -7,7 +7,7 @@ import {Signatures} from "../lib/Signatures.sol";
 import {Typos} from "../lib/Typos.sol";
 import {Proxies} from "../upgrades/Proxies.sol";
 import {Releases} from "../upgrades/Releases.sol";
-import {Upgradeable} from "../upgrades/Upgradeable.sol";
+import {CODE_VERSION, Upgradeable} from "../upgrades/Upgradeable.sol";
 import {Assets, IERC20} from "./Assets.sol";
 import {Lineage} from "./Lineage.sol";
 import {QuotaReserve} from "./QuotaReserve.sol";
@@ -225,7 +225,7 @@ contract Token is Upgradeable {
         return _request(p, p.asEint(amount), _newSpend(key, Kind.Unwrap, to, amount), proof);
     }
 
-    /// @notice Makes one of those three calls, or `claim`, for the key that signed it, which so needs no gas.
+    /// @notice Makes one of those three calls, `finalize` or `claim` for the key that signed it, which so needs no gas.
     function relay(address signer, bytes calldata call, uint64 expiresAt, bytes calldata signature)
         external
     {
@@ -233,7 +233,7 @@ contract Token is Upgradeable {
         require(
             selector == this.applyPending.selector || selector == this.unwrap.selector
                 || selector == this.confidentialTransfer.selector
-                || selector == this.claim.selector,
+                || selector == this.finalize.selector || selector == this.claim.selector,
             NotRelayable()
         );
         require(block.timestamp <= expiresAt, SpendExpired());
@@ -250,12 +250,12 @@ contract Token is Upgradeable {
     }
 
     /// @notice Carries out an open spend, unless the balance has changed since it was asked for.
-    /// Anyone may bring the signatures, within an hour.
+    /// Anyone may bring the signatures within an hour, and the owner however long they took.
     function finalize(address from, eint check, bytes calldata signatures) external callsAsset {
         Spend memory spend = _spends[from][_idOf(check)];
         Movement memory movement = spend.movement;
         require(movement.kind != Kind.None, NoSpend(from));
-        require(block.timestamp <= spend.expiresAt, SpendExpired());
+        require(block.timestamp <= spend.expiresAt || _owner() == from, SpendExpired());
         _checkUnused(from, spend.key);
         _checkBalance(from, spend.balance);
         check.checkSignatures(0, signatures);
@@ -372,6 +372,10 @@ contract Token is Upgradeable {
             if (_lateAt[former][key] < formers[i].until) return former;
         }
         return address(0);
+    }
+
+    function codeVersion() external pure returns (uint256) {
+        return CODE_VERSION;
     }
 
     function name() external view returns (string memory) {

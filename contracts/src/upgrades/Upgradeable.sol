@@ -3,6 +3,9 @@ pragma solidity ^0.8.28;
 
 import {Releases} from "./Releases.sol";
 
+/// @dev Counts the releases. Clients change nothing in a firm or a token whose code gives a lower one.
+uint256 constant CODE_VERSION = 4;
+
 /// @title Code that runs behind a `Proxy`
 /// @dev Its storage is the proxy's, and outlives it. So it sets nothing in a constructor, and a later
 /// release only appends to its variables.

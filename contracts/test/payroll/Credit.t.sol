@@ -130,6 +130,16 @@ contract FirmCreditTest is Office {
         _settle(check);
     }
 
+    function test_aWorkerSettlesItsOwnRequestHoweverSlowFinalityIs() public {
+        eint check = _ask(_request(LIMIT, 0));
+        bytes memory settle = abi.encodeCall(Credit.settleAdvance, (check, _attest(check)));
+        vm.warp(block.timestamp + 12 hours);
+        _fails(BOSS, settle, Credit.AdvanceExpired.selector);
+        vm.prank(ANN);
+        _send(settle);
+        vm.assertEq(_headroom(), 0);
+    }
+
     function test_aWorkerWithoutALimitHasNoCreditEvenIfItOnceHad() public {
         _do(_dismissal(ANN));
         _hire(ANN, SALARY, 0);

@@ -47,6 +47,37 @@ contract FirmInFlightTest is BackedOffice {
         vm.assertEq(_collect(BOB), int256(SALARY) * NET_RATE);
     }
 
+    function test_theFirmFinishesItsOwnFundingHoweverSlowFinalityIs() public {
+        _pay(0, BOB, 0);
+        bytes memory finalize = _finalizing(_requestFunding());
+        vm.warp(block.timestamp + 12 hours);
+        _fails(BOB, finalize, Holds.FundingExpired.selector);
+        vm.prank(BOSS);
+        _send(finalize);
+        vm.assertEq(_collect(BOB), int256(SALARY) * NET_RATE);
+    }
+
+    function test_onlyAnOfficerReleasesAndFinalizesAndOnlyWhatItSaw() public {
+        _pay(0, BOB, 0);
+        (eint[] memory checks, uint64 seen) = (_requestFunding(), firm.dues().version);
+        bytes[] memory signatures = new bytes[](checks.length);
+        for (uint256 i; i < checks.length; ++i) {
+            signatures[i] = _attest(checks[i]);
+        }
+        uint24[] memory runs = new uint24[](1);
+        runs[0] = 1;
+        vm.prank(BOSS);
+        firm.hold(runs);
+        vm.warp(block.timestamp + 12 hours);
+        bytes memory call = abi.encodeCall(Fundings.releaseAndFinalize, (seen, checks, signatures));
+        _fails(BOSS, call, Holds.StaleDues.selector);
+        call = abi.encodeCall(Fundings.releaseAndFinalize, (seen + 1, checks, signatures));
+        _fails(OUTSIDER, call, State.NotAnOfficer.selector);
+        vm.prank(BOSS);
+        _send(call);
+        vm.assertEq(_collect(BOB), int256(SALARY) * NET_RATE);
+    }
+
     function test_aFundingOutlastsDepositsAndKeepsThemButOutlastsNoPayment() public {
         _pay(0, BOB, 0);
         (bytes memory finalize, int256 treasury) = (_finalizing(_requestFunding()), _treasury());

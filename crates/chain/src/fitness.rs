@@ -11,6 +11,8 @@ use crate::{Rpc, RpcError, Tag};
 const PROBE: Bytes = bytes!("5f5c50435f5260205ff3");
 /// Longer than a node takes to seal a block. Meanwhile anvil runs a call at its head with the next block's number.
 const SEALING: Duration = Duration::from_secs(1);
+/// A firm's approval lasts four days at most, and may wait for finality eight times.
+const SLOWEST_FINALITY_S: u64 = 12 * 3_600;
 
 /// What a ledger lacks.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -29,6 +31,12 @@ pub async fn check_fitness(rpc: &Rpc) -> Result<(), Unfit> {
     let Ok(head) = rpc.header(Tag::Head).await else { return Ok(()) };
     if let Err(error) = rpc.header(Tag::Finalized).await {
         return judge("the `finalized` tag", error);
+    }
+    if let Ok(seconds) = rpc.finality_s().await
+        && seconds > SLOWEST_FINALITY_S
+    {
+        let found = format!("they take {} hours", seconds.div_ceil(3_600));
+        return Err(Unfit { need: "blocks to be final within 12 hours", found });
     }
     let probe = || rpc.read_state::<U256>("eth_call", json!({ "data": PROBE }), head.tag());
     let mut height = probe().await;

@@ -126,18 +126,33 @@ const PRESENT_CODE: Code = code_of!(
 );
 
 /// A network's addresses follow from the code that it began with, whatever it runs now.
-const EARLIER_CODE: [Code; 1] = [code_of!(
-    "released/4cd33282/Committees",
-    "released/4cd33282/Checkpoints",
-    "released/4cd33282/Token",
-    [
-        "released/4cd33282/FirmReaders",
-        "released/4cd33282/FirmStaff",
-        "released/4cd33282/FirmViews",
-        "released/4cd33282/FirmPayments",
-        "released/4cd33282/FirmOffice"
-    ]
-)];
+const EARLIER_CODE: [Code; 2] = [
+    code_of!(
+        "released/45467612/Committees",
+        "released/45467612/Checkpoints",
+        "released/45467612/Token",
+        [
+            "released/45467612/FirmReaders",
+            "released/45467612/FirmStaff",
+            "released/45467612/FirmMoney",
+            "released/45467612/FirmViews",
+            "released/45467612/FirmPayments",
+            "released/45467612/FirmOffice"
+        ]
+    ),
+    code_of!(
+        "released/4cd33282/Committees",
+        "released/4cd33282/Checkpoints",
+        "released/4cd33282/Token",
+        [
+            "released/4cd33282/FirmReaders",
+            "released/4cd33282/FirmStaff",
+            "released/4cd33282/FirmViews",
+            "released/4cd33282/FirmPayments",
+            "released/4cd33282/FirmOffice"
+        ]
+    ),
+];
 
 impl Platform {
     /// What `factory` must create for the first committees of `network`, after what the founding one did.

@@ -210,6 +210,9 @@ async fn signed_for(
     let call = ContractCalls::abi_decode(call);
     let account = match &call {
         Ok(ContractCalls::requestAdvance(it)) => it.request.account,
+        Ok(ContractCalls::settleAdvance(it)) => {
+            rpc.call(firm, &requesterOfCall { check: it.check }, Tag::Head).await?
+        }
         Ok(ContractCalls::claimCover(it)) => it.account,
         Ok(ContractCalls::collect(it)) => it.account,
         Ok(ContractCalls::sumUp(it)) => it.account,

@@ -20,8 +20,6 @@ const earlierAbi = parseAbi(['function pendingOf(address) view returns (bytes32[
 export type Pending = {
   deposited: bigint
   credits: readonly Handle[]
-  /** The token's code lets no owner pick its credits, so it is only read. */
-  needsRelease: boolean
 }
 
 export async function readPending(
@@ -40,7 +38,7 @@ export async function readPending(
         args,
       })
       credits.push(...page)
-      if (page.length < CREDITS_PER_PAGE) return { deposited, credits, needsRelease: false }
+      if (page.length < CREDITS_PER_PAGE) return { deposited, credits }
     }
   } catch (error) {
     if (!isRevert(error)) throw error
@@ -50,7 +48,7 @@ export async function readPending(
       functionName: 'pendingOf',
       args: [owner],
     })
-    return { deposited: 0n, credits: sums, needsRelease: true }
+    return { deposited: 0n, credits: sums }
   }
 }
 

@@ -34,7 +34,7 @@ fn exit_of_firm(error: &FirmError) -> Exit {
         ProposalSpent | ReferenceOfBooks => Exit::BadInput,
         ProposalCancelled | ChangedSinceReview | OthersDue(_) | NoProofOfFunds => Exit::Refused,
         KeepsChanging => Exit::Delayed,
-        DebtsBeforeToken(_) | RunStopped | MayBeDrawn(_) | WithdrawalLeft(_) => Exit::Refused,
+        DebtsBeforeToken(_) | RunStopped | MayBeDrawn(_) => Exit::Refused,
         OtherSignersReader(_) | DeadEnd(_) | DebtsBeforeMove(_) | ChangedDuringMove => Exit::Refused,
         NeedsApprover(_) | OtherProposal | NeedsReference { .. } => Exit::BadInput,
         Host(HostError::Reverted(_)) | Refused(_) | Unnamed | TreasuryShort(_) | NotAsInFile(_) => {

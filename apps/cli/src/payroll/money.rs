@@ -37,7 +37,7 @@ impl Office<'_> {
         if self.summary.awaitsFunding
             && let Some(waiting) = self.firm().due().await?.withdrawal.filter(|it| !it.is_called_off())
         {
-            let next = match self.firm().is_void(waiting).await? {
+            let next = match self.firm().is_withdrawal_void().await? {
                 true => "The ledger was restored, so nothing is paid until `withdraw 0` calls it off",
                 false => "The next `pay` or `release` pays it out, and `withdraw 0` calls it off",
             };
@@ -79,8 +79,10 @@ impl Office<'_> {
         let amount = u64::try_from(Micros::from(cents).0)
             .map_err(|_| Exit::BadInput.because(format!("no token can hold {cents}")))?;
         let (once, colleagues) = self.employer.deposit_reference(cents, reference).await?;
-        let token =
-            Token::open(client, self.summary.token).await.map_err(of_token)?.with_timeout(party.timeout());
+        let token = Token::open(client, self.summary.token)
+            .await
+            .map_err(of_token)?
+            .with_timeout(self.host.timeout());
         let watcher = Watcher::start(client.rpc().clone()).await.map_err(HostError::from)?;
         let account = Account::new(token, &watcher, party.identity()?);
         self.employer.note_depositor(party.identity()?.address()).await?;
@@ -128,15 +130,10 @@ impl Office<'_> {
         self.output.result(&Done { done, when })
     }
 
-    /// Either officer may, alone, once the network has released the code for that.
+    /// Either officer may, alone.
     async fn call_off(&self) -> Result<()> {
         let seen = self.firm().due().await?.withdrawal;
         let words = |to| format!("The withdrawal to {to} is called off, and back in the treasury.");
-        if let Some(waiting) = seen.filter(|_| !self.summary.officers.approver.is_zero())
-            && self.firm().dues().await?.is_none()
-        {
-            return self.change(&Job::Withdraw(Withdrawal::calling_off(waiting)), words(waiting.to)).await;
-        }
         // One may still be on its way to the ledger.
         self.employer.void_approvals().await?;
         let done = match self.firm().due().await?.withdrawal.or(seen) {

@@ -112,7 +112,7 @@ impl<'a> Office<'a> {
     }
 
     pub async fn cancel(&self, file: &Path) -> Result<()> {
-        self.employer.cancel_file(&read(file)?.ok_or_else(|| no_proposal(file))?).await?;
+        self.employer.cancel(&read(file)?.ok_or_else(|| no_proposal(file))?.outline()).await?;
         self.warn_of_withdrawal().await?;
         self.output.result(&Done::new(
             "Nothing more of that proposal can be sent, and any withdrawal of it that was not paid out is called off.".into(),

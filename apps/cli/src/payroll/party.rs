@@ -3,7 +3,6 @@
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
 };
 
 use anyhow::Result;
@@ -16,7 +15,7 @@ use veilpay_payroll_client::{Error as FirmError, Firm};
 use veilpay_protocol::{Address, Identity};
 
 use super::failures::exit_in;
-use crate::{exit::Exit, network_arg::NetworkArg};
+use crate::{exit::Exit, network_arg::NetworkArg, timeout_arg::TimeoutArg};
 
 /// Who acts, and on which network.
 #[derive(Args)]
@@ -30,9 +29,8 @@ pub struct Party {
     wallet: Option<Address>,
     #[command(flatten)]
     pub network: NetworkArg,
-    /// How long to wait for each decryption, transaction or reply
-    #[arg(long, default_value_t = 120, value_name = "SECONDS")]
-    timeout: u64,
+    #[command(flatten)]
+    timeout: TimeoutArg,
     /// Set by the commands that take one.
     #[arg(skip)]
     pub payer: Option<PathBuf>,
@@ -66,10 +64,6 @@ pub struct AtFirm {
 }
 
 impl Party {
-    pub fn timeout(&self) -> Duration {
-        Duration::from_secs(self.timeout)
-    }
-
     pub fn identity(&self) -> Result<Arc<Identity>> {
         read_key(&self.key)
     }
@@ -82,9 +76,9 @@ impl Party {
         let connect = async || {
             let payer = self.payer.as_deref().map(read_key).transpose()?;
             let keys = Keys { own: self.identity()?, wallet: self.wallet, payer };
-            let client =
-                Client::connect_within(self.network.read()?, self.timeout()).await.map_err(Error::from)?;
-            Ok(Native::new(client, keys, self.timeout()))
+            let (client, timeout) =
+                self.timeout.connect(self.network.read()?, 120).await.map_err(Error::from)?;
+            Ok(Native::new(client, keys, timeout))
         };
         self.host.get_or_try_init(connect).await
     }

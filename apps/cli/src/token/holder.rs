@@ -1,6 +1,6 @@
 //! Whose tokens a command means.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use anyhow::Result;
 use futures::future::OptionFuture;
@@ -36,8 +36,7 @@ impl Holder {
 
 impl AtToken {
     pub(super) async fn open(&self) -> Result<Holder> {
-        let ((client, signer), timeout) =
-            (self.party.connect().await?, Duration::from_secs(self.party.timeout));
+        let (client, signer, timeout) = self.party.connect().await?;
         let host = Native::new(
             client.clone(),
             Keys { own: signer.clone(), wallet: self.wallet, payer: None },

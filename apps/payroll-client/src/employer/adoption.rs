@@ -73,6 +73,6 @@ impl<H: Host> Employer<H> {
     }
 
     async fn can_end_credit(&self) -> Result<bool, Error> {
-        Ok(self.firm.summary().await?.token.is_zero() && self.firm.dues().await?.is_some())
+        Ok(self.firm.summary().await?.token.is_zero())
     }
 }

@@ -15,7 +15,7 @@ use crate::{
 impl<H: Host> Employer<H> {
     /// Those that go into a step. A proposal has none, or any other pay of its workers would void it.
     pub(super) async fn signed_hints(&self, accounts: &[Address]) -> Result<Vec<Vec<B256>>, Error> {
-        match self.firm.summary().await?.officers.approver.is_zero() || self.firm.dues().await?.is_none() {
+        match self.firm.summary().await?.officers.approver.is_zero() {
             true => self.hints(accounts).await,
             false => Ok(vec![Vec::new(); accounts.len()]),
         }

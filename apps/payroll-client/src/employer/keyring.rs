@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::Employer;
 use crate::{
     Error, Host, Job, Names, Proposal, Step,
-    abi::{Contract, Contract::ContractErrors as Refusal, Staffing::NewProfile, network},
+    abi::{Contract, Staffing::NewProfile, network},
     bindings,
     firm::in_parallel,
     lineage::Lineage,
@@ -133,18 +133,9 @@ impl<H: Host> Employer<H> {
     pub(super) async fn exposed(&self, keys: &Keyring) -> Result<BTreeMap<Address, Exposure>, Error> {
         let (firm, app) = (&self.firm, self.firm.address());
         let accounts = Vec::from_iter([app].into_iter().chain(keys.workers.keys().copied()));
-        let counts = async {
-            match firm.view_list(&accounts, |accounts| Contract::keyChangesOfCall { accounts }).await {
-                Err(Error::Refused(Refusal::UnknownFunction(_))) => Ok(None),
-                counts => counts.map(Some),
-            }
-        };
+        let counts = firm.view_list(&accounts, |accounts| Contract::keyChangesOfCall { accounts });
         let (counts, summary, founder, records) =
             futures::try_join!(counts, firm.summary(), self.founder(), firm.workers(&accounts[1..]))?;
-        // The old code would let an old program undo a renewal.
-        let Some(counts) = counts else {
-            return Ok(BTreeMap::new());
-        };
         let has_changed = |it: &Lineage, count, has_first_keys: bool| {
             count != it.key_changes || (it.earlier.is_empty() && !has_first_keys)
         };

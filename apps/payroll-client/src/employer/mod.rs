@@ -12,7 +12,6 @@ mod checks;
 mod covers;
 mod funding;
 mod hints;
-mod keeper;
 mod keyring;
 mod money;
 mod outsiders;
@@ -49,8 +48,7 @@ pub use self::{
 };
 use crate::{
     Error, Firm, Founding, Host, Intent, Job, Message, Names, Prepared, Progress, Proposal, abi::Contract,
-    approval::Tree, bindings::Digest, firm::VALIDITY_S, lineage::Lineage, message::PayrollOffice,
-    secret::Secret,
+    approval::Tree, bindings::Digest, lineage::Lineage, message::PayrollOffice, secret::Secret,
 };
 
 /// A firm, for one of its officers. The host must send from an officer's key, which may be the reader.
@@ -113,13 +111,14 @@ impl<H: Host> Employer<H> {
 
     /// Does a job in a firm that has no second approver, with one prompt. Says whether any of it was left to do.
     pub async fn apply(&self, job: &Job, report: impl Fn(Progress)) -> Result<bool, Error> {
-        let prepared = self.prepare(job, VALIDITY_S).await?;
+        let prepared = self.prepare(job, self.firm.validity_s().await?).await?;
         Ok(self.send(job, &prepared, report).await?.steps != 0)
     }
 
     /// Checks a job, and encrypts what is left to do of it. Its approval will last `valid_s` seconds. The first of
     /// two new officers takes a transaction, which keeps the key of their proposals.
     pub async fn prepare(&self, job: &Job, valid_s: u64) -> Result<Prepared, Error> {
+        self.firm.host.check_version().await?;
         // The version is read first, so that any change during the checks voids the approval.
         let (host, summary) = (&self.firm.host, self.firm.summary().await?);
         let profile = match job.needs_secret() {
@@ -170,6 +169,7 @@ impl<H: Host> Employer<H> {
 
     /// Makes the steps of a proposal again. It fails unless they do just what `job` says, and can still be sent.
     pub async fn resume(&self, job: &Job, proposal: Proposal) -> Result<Prepared, Error> {
+        self.firm.host.check_version().await?;
         self.vet_proposal(&proposal).await?;
         self.vet(job).await?;
         let (root, keyring) = (proposal.root, self.vet_keyring(job, &proposal).await?);
@@ -282,8 +282,7 @@ impl<H: Host> Employer<H> {
         approver: Option<Address>,
         reader: Option<Address>,
     ) -> Result<Message, Error> {
-        // Code that lacks this view would refuse the consent, and not say why.
-        self.firm.view(Contract::duesCall {}).await?;
+        self.firm.host.check_version().await?;
         let (approver, reader) = (approver.unwrap_or_default(), reader.unwrap_or_default());
         let office = PayrollOffice {
             employer,

@@ -8,7 +8,7 @@ use veilpay_payroll_rules::{Cents, Micros};
 
 use super::{Employer, releasing::Asked};
 use crate::{
-    Error, Host, Job, Proposal, Step, Waiting, Withdrawal,
+    Error, Host, Proposal, Step, Waiting, Withdrawal,
     abi::{Contract, Contract::ContractErrors as Refusal},
     bindings,
     lineage::Lineage,
@@ -49,6 +49,7 @@ impl<H: Host> Employer<H> {
         cents: Cents,
         reference: &str,
     ) -> Result<(String, Vec<Address>), Error> {
+        self.firm.host.check_version().await?;
         let (to, officers) = (self.firm.address(), self.firm.summary().await?.officers);
         let amount = u64::try_from(Micros::from(cents).0).map_err(|_| Error::TooLarge)?;
         // The token knows nothing of deposits from before the firm had it, and an approver cannot look for them.
@@ -81,22 +82,12 @@ impl<H: Host> Employer<H> {
     async fn depositors(&self) -> Result<Vec<Address>, Error> {
         let officers = self.firm.summary().await?.officers;
         let mut keys = BTreeSet::from([officers.employer, officers.approver, self.founder().await?]);
-        match self.firm.view(Contract::depositorsCall {}).await {
-            Err(Error::Refused(Refusal::UnknownFunction(_))) => {}
-            others => keys.extend(others?),
-        }
+        keys.extend(self.firm.view(Contract::depositorsCall {}).await?);
         Ok(keys.into_iter().filter(|it| !it.is_zero()).collect())
     }
 
     /// Returns the withdrawal that was seen waiting to the treasury. Either officer may, whatever else is due.
     pub async fn call_off(&self, seen: Waiting) -> Result<(), Error> {
-        if self.firm.dues().await?.is_none() {
-            let nothing = Withdrawal::calling_off(seen);
-            self.apply(&Job::Withdraw(nothing.clone()), |_| ()).await?;
-            // The money is back whatever becomes of this.
-            let _ = self.pay_out(&nothing).await;
-            return Ok(());
-        }
         let sent = self.send_as_officer(Contract::callOffWithdrawalCall { idempotencyKey: seen.key }).await;
         let instead = async {
             // It may also have been replaced, or paid out.
@@ -141,32 +132,16 @@ impl<H: Host> Employer<H> {
         on: &Proposal,
     ) -> Result<Vec<Step>, Error> {
         let key = self.key_under(&on.keyring.firm, |it| withdrawal.key(it)).await?;
-        let is_called_off =
-            withdrawal.amount == Micros(0) && withdrawal.replaces.is_some_and(|it| it.is_called_off());
-        if is_called_off || self.is_requested(key).await? {
+        if self.is_requested(key).await? {
             return Ok(Vec::new());
         }
         let (to, micros) = (withdrawal.to, u64::try_from(withdrawal.amount.0).map_err(|_| Error::TooLarge)?);
-        let seal =
-            async |value| self.seal(on, bindings::deposit(key), [value]).await.map(|mut it| it.remove(0));
-        let mut step = match (withdrawal.in_cents(), self.firm.dues().await?) {
-            // The code of 0.2.0 takes only cents.
-            ((cents, 0), None) => {
-                let cents = seal((cents.within(Step::DEPOSIT_LIMBS)?.0, Step::DEPOSIT_LIMBS)).await?;
-                Step::of(Contract::withdrawCall { idempotencyKey: key, to, cents }, None)
-            }
-            _ => {
-                let micros = seal((micros, MICROS_LIMBS)).await?;
-                Step::of(Contract::withdrawMicrosCall { idempotencyKey: key, to, micros }, None)
-            }
-        };
+        let micros = self.seal(on, bindings::deposit(key), [(micros, MICROS_LIMBS)]).await?.remove(0);
+        let mut step = Step::of(Contract::withdrawMicrosCall { idempotencyKey: key, to, micros }, None);
         if self.firm.due().await?.withdrawal != withdrawal.replaces {
             return Err(Error::Refused(Refusal::StaleDues(Contract::StaleDues)));
         }
-        // The code of 0.2.0 replaces it unasked.
-        if let Some(waiting) = withdrawal.replaces
-            && self.firm.dues().await?.is_some()
-        {
+        if let Some(waiting) = withdrawal.replaces {
             let call_off = Contract::callOffWithdrawalCall { idempotencyKey: waiting.key };
             step.calls.insert(0, call_off.abi_encode().into());
         }
@@ -204,16 +179,6 @@ impl<H: Host> Employer<H> {
 }
 
 impl Withdrawal {
-    /// The only way to call one off under the code of 0.2.0. Like any other, it takes both officers.
-    pub fn calling_off(waiting: Waiting) -> Self {
-        Self {
-            amount: Micros(0),
-            to: waiting.to,
-            reference: waiting.amount.to_string(),
-            replaces: Some(waiting),
-        }
-    }
-
     /// Its second half stands for the recipient too, so that the contract refuses another under the same reference.
     fn key(&self, secret: Secret) -> B256 {
         let (cents, rest) = self.in_cents();
@@ -221,7 +186,7 @@ impl Withdrawal {
         // Whole cents keep the keys that 0.2.0 gave them.
         let rest = if rest == 0 { String::new() } else { rest.to_string() };
         let whole = keccak256([key.as_slice(), self.to.as_slice(), rest.as_bytes()].concat());
-        key[16..].copy_from_slice(if self.amount == Micros(0) { &[0; 16] } else { &whole[16..] });
+        key[16..].copy_from_slice(&whole[16..]);
         key
     }
 

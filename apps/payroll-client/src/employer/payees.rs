@@ -95,7 +95,7 @@ impl<H: Host> Employer<H> {
         }
         let (payees, purse) =
             futures::try_join!(self.firm.view(Contract::payeesCall {}), self.firm.employers_purse())?;
-        if payees[..WITHHOLDINGS] == [purse; WITHHOLDINGS] || self.firm.dues().await?.is_none() {
+        if payees[..WITHHOLDINGS] == [purse; WITHHOLDINGS] {
             return Ok(Remittance::ByCount);
         }
         // A line that goes to the employer has nothing to hide.

@@ -14,7 +14,6 @@ use crate::{
     Error, Host, Job, Payday, Prepared, Progress,
     abi::{Contract, Contract::ContractErrors as Refusal, Views::Standing},
     bindings::{self, Digest},
-    firm::VALIDITY_S,
 };
 
 /// How many of a file's workers were still to be paid, and how many had been before.
@@ -29,7 +28,7 @@ impl<H: Host> Employer<H> {
     /// Makes a file's payments due, with one prompt. If it succeeds, everyone in the file has just what its row says.
     pub async fn pay(&self, payday: Payday, report: impl Fn(Progress)) -> Result<Paid, Error> {
         let (rows, job) = (payday.rows.len(), Job::Pay(payday));
-        let prepared = self.prepare(&job, VALIDITY_S).await?;
+        let prepared = self.prepare(&job, self.firm.validity_s().await?).await?;
         let now = self.send(&job, &prepared, report).await?.payments;
         Ok(Paid { now, before: rows - now })
     }

@@ -31,10 +31,6 @@ pub struct ProposalFile {
     continues: Vec<u32>,
     #[ts(as = "Hex")]
     sealed: Bytes,
-    /// Who created the keeper of its key, if it was made under the code of 0.2.0.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[ts(as = "Option<Hex>")]
-    kept_by: Option<Address>,
 }
 
 impl ProposalFile {
@@ -60,27 +56,11 @@ impl ProposalFile {
 impl<H: Host> Employer<H> {
     /// `order` goes with it, for an approver who has no copy of the job. The officers' first takes a transaction.
     pub async fn seal_proposal(&self, proposal: &Proposal, order: &Value) -> Result<ProposalFile, Error> {
-        let host = &self.firm.host;
-        let kept_by = self.firm.dues().await?.is_none().then(|| host.sender());
-        let key = if kept_by.is_some() {
-            self.fill_keeper().await?;
-            self.proposal_key(kept_by, host.reader()).await?
-        } else {
-            self.keep_proposal_key().await?
-        };
-        let sealed = key.seal_padded(host.random(), &(proposal, order), BLOCK);
+        let key = self.keep_proposal_key().await?;
+        let sealed = key.seal_padded(self.firm.host.random(), &(proposal, order), BLOCK);
         let Proposal { firm, root, terms_version, expires_at, .. } = *proposal;
         let (countersignature, continues) = (Bytes::new(), proposal.continues.clone());
-        Ok(ProposalFile {
-            firm,
-            root,
-            terms_version,
-            expires_at,
-            countersignature,
-            continues,
-            sealed,
-            kept_by,
-        })
+        Ok(ProposalFile { firm, root, terms_version, expires_at, countersignature, continues, sealed })
     }
 
     /// Opens the present officers' key, and first makes it if they have none.
@@ -93,7 +73,7 @@ impl<H: Host> Employer<H> {
             })
             .await?;
         }
-        self.proposal_key(None, self.firm.host.reader()).await
+        self.proposal_key(self.firm.host.reader()).await
     }
 
     /// Gives the proposal and its order. A second approver reads with its own `key`. If that is not its address, as
@@ -104,27 +84,13 @@ impl<H: Host> Employer<H> {
         key: Option<Address>,
     ) -> Result<(Proposal, Value), Error> {
         self.vet_firm(&file.outline())?;
-        let key = self.proposal_key(file.kept_by, key.unwrap_or(self.firm.host.reader())).await?;
+        self.firm.host.check_version().await?;
+        let key = self.proposal_key(key.unwrap_or(self.firm.host.reader())).await?;
         let (sealed, order): (Proposal, _) = key.unseal(&file.sealed).ok_or(Error::OtherProposal)?;
         Ok((file.around(Proposal { salt: key, ..sealed }), order))
     }
 
-    /// As [`cancel`](Self::cancel). The code of 0.2.0 does not note whose a withdrawal is, and so leaves it waiting.
-    pub async fn cancel_file(&self, file: &ProposalFile) -> Result<(), Error> {
-        self.cancel(&file.outline()).await?;
-        if file.kept_by.is_some()
-            && self.was_sent(&file.outline()).await?
-            && let Some(waiting) = self.firm.due().await?.withdrawal.filter(|it| !it.is_called_off())
-        {
-            return Err(Error::WithdrawalLeft(waiting.to));
-        }
-        Ok(())
-    }
-
-    async fn proposal_key(&self, kept_by: Option<Address>, reader: Address) -> Result<Secret, Error> {
-        if let Some(creator) = kept_by {
-            return self.keepers_key(creator, reader).await;
-        }
+    async fn proposal_key(&self, reader: Address) -> Result<Secret, Error> {
         let handles = self.handles_of_key().await?;
         if handles[0].is_zero() {
             return Err(Error::OtherProposal);

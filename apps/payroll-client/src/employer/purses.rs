@@ -68,7 +68,6 @@ impl<H: Host> Employer<H> {
         if summary.token.is_zero()
             || employer != firm.host.actor()
             || employer == firm.employers_purse().await?
-            || firm.dues().await?.is_none()
         {
             return Ok(None);
         }

@@ -73,12 +73,12 @@ impl<H: Host> Employer<H> {
         if !due.is_same(seen) {
             return Err(Error::Refused(Refusal::StaleDues(Contract::StaleDues)));
         }
-        self.stop_in(&due, dues.as_ref(), asked).await?.map_or(Ok(()), Err)?;
+        self.stop_in(&due, &dues, asked).await?.map_or(Ok(()), Err)?;
         if summary.fundedRuns == summary.runs && !summary.awaitsFunding {
             return self.free_reserves().await;
         }
         // The proof comes first, so that a treasury which is short leaves the holds as they are.
-        let checks = match (is_approver, dues.as_ref().map_or(0, |it| it.requestedAt)) {
+        let checks = match (is_approver, dues.requestedAt) {
             (false, _) => self.request_funding(&summary).await?,
             (true, 0) => return Err(Error::NoProofOfFunds),
             (true, block) => {
@@ -89,11 +89,15 @@ impl<H: Host> Employer<H> {
                 requests.last().ok_or(Error::NoProofOfFunds)?.checks
             }
         };
-        // The proof that an approver was left may be days old, and a release renews it.
-        if dues.is_some_and(|it| is_approver || !it.heldRuns.is_empty()) {
-            self.send_as_officer(Contract::releaseCall { version: seen.version }).await?;
+        if dues.heldRuns.is_empty() && !is_approver {
+            return self.finalize_funding(checks).await;
         }
-        self.finalize_funding(checks).await
+        let call = |it: &[_]| Contract::releaseAndFinalizeCall {
+            version: seen.version,
+            checks: checks.clone(),
+            signatures: it.to_vec(),
+        };
+        firm.with_attestations(&checks, |it| self.send_as_officer(call(&it))).await
     }
 
     /// All is paid whatever becomes of this, and the next release makes up for it.
@@ -153,25 +157,23 @@ impl<H: Host> Employer<H> {
         if summary.officers.approver.is_zero() || summary.officers.employer != self.firm.host.actor() {
             return Ok(());
         }
-        match self.firm.dues().await? {
-            Some(dues) if dues.requestedAt == 0 && !dues.heldRuns.is_empty() => {
-                self.request_funding(&summary).await.map(drop)
-            }
-            _ => Ok(()),
+        let dues = self.firm.dues().await?;
+        if dues.requestedAt == 0 && !dues.heldRuns.is_empty() {
+            self.request_funding(&summary).await?;
         }
+        Ok(())
     }
 
     async fn position(&self, payday: &Payday) -> Result<Position, Error> {
         let due = self.firm.due().await?;
         let dues = self.firm.dues().await?;
-        let (stop, held) =
-            (self.stop_in(&due, dues.as_ref(), Asked::File).await?, dues.map(|it| it.heldRuns));
+        let stop = self.stop_in(&due, &dues, Asked::File).await?;
         if due.runs.is_empty() {
             return Ok(Position { due, runs: Vec::new(), unheld: Vec::new(), obstacle: stop });
         }
         let standings = self.firm.standings(&payday.period, &self.accounts(&payday.rows).await?).await?;
         let own = |run: u32| standings.iter().filter(|it| it.entry.run.to::<u32>() == run).count();
-        let is_held = |run: u32| held.as_ref().is_none_or(|held| held.contains(&U24::from(run)));
+        let is_held = |run: u32| dues.heldRuns.contains(&U24::from(run));
         let runs = Vec::from_iter(due.runs.iter().filter(|it| own(it.run) != 0).map(|it| U24::from(it.run)));
         let unheld = runs.iter().copied().filter(|it| !is_held(it.to())).collect();
         let obstacle = due.runs.iter().find(|it| {
@@ -181,18 +183,12 @@ impl<H: Host> Employer<H> {
         Ok(Position { due, runs, unheld, obstacle })
     }
 
-    async fn stop_in(&self, due: &Due, dues: Option<&Dues>, asked: Asked) -> Result<Option<Error>, Error> {
-        // Under the old code, a new withdrawal cannot be told from a void one.
-        if let Some(waiting) = due.withdrawal.filter(|_| asked != Asked::Withdrawal || dues.is_some())
-            && self.firm.is_void(waiting).await?
+    async fn stop_in(&self, due: &Due, dues: &Dues, asked: Asked) -> Result<Option<Error>, Error> {
+        if let Some(waiting) = due.withdrawal
+            && self.firm.is_withdrawal_void().await?
         {
             return Ok(Some(Error::Refused(Refusal::WithdrawalVoid((waiting.to,).into()))));
         }
-        let is_stopped = match dues {
-            _ if asked == Asked::Runs => false,
-            Some(dues) => !dues.stoppedRun.is_zero(),
-            None => self.firm.has_restored_runs(due).await?,
-        };
-        Ok(is_stopped.then_some(Error::RunStopped))
+        Ok((asked != Asked::Runs && !dues.stoppedRun.is_zero()).then_some(Error::RunStopped))
     }
 }

@@ -55,7 +55,7 @@ impl<H: Host> Employer<H> {
     /// The workers for whom less would do: those who may still owe something, or the others.
     async fn surplus_reserves(&self, may_owe: bool) -> Result<Vec<(Address, Worker)>, Error> {
         let (firm, summary) = (&self.firm, self.firm.summary().await?);
-        if summary.reserved.is_zero() || firm.dues().await?.is_none() {
+        if summary.reserved.is_zero() {
             return Ok(Vec::new());
         }
         let pages = (0..summary.members.to()).step_by(MEMBERS_PER_VIEW).map(|first: usize| {

@@ -257,16 +257,14 @@ impl<H: Host> Employer<H> {
         let (regular, itemised): (Vec<_>, Vec<_>) =
             payments.await?.into_iter().partition(|it| it.inputs.len() == 1);
 
-        // Until the network has released holds, only clients keep them.
-        let (is_released, mut steps) = (self.firm.dues().await?.is_some(), Vec::new());
+        let mut steps = Vec::new();
         let of_regular = if has_credit { WITH_CREDIT } else { REGULAR };
         for (payments, is_itemised, batching) in [(regular, false, of_regular), (itemised, true, ITEMISED)] {
             let step =
                 |batch: &[Payment]| Step::pay(period.clone(), is_itemised, payday.label, batch.to_vec());
             let sized = |batch: &[Payment]| {
-                let check =
-                    (is_itemised && has_credit && is_released).then(|| self.cover_check(&period, batch));
-                let step = if payday.is_held && is_released { step(batch).held() } else { step(batch) };
+                let check = (is_itemised && has_credit).then(|| self.cover_check(&period, batch));
+                let step = if payday.is_held { step(batch).held() } else { step(batch) };
                 Step { calls: check.into_iter().chain(step.calls).collect(), gas: batching.gas(batch.len()) }
             };
             steps.extend(payments.chunks(batching.within(on.step_gas)).map(sized));

@@ -6,7 +6,6 @@ use super::{Employer, Sent};
 use crate::{
     Error, Host, HostError, Job, Prepared, Progress, Proposal, ProposalFile,
     abi::{Contract, Contract::ContractErrors as Refusal},
-    firm::VALIDITY_S,
     overtaken::unless_done,
 };
 
@@ -74,7 +73,8 @@ impl<H: Host> Employer<H> {
         earlier: Option<ProposalFile>,
         reviewed: Option<u64>,
     ) -> Result<Prepared, Error> {
-        let valid_s = if self.has_approver().await? { Proposal::VALID_S } else { VALIDITY_S };
+        let valid_s =
+            if self.has_approver().await? { Proposal::VALID_S } else { self.firm.validity_s().await? };
         let prepared = match earlier {
             None => self.prepare(job, valid_s).await?,
             Some(file) => {
@@ -122,7 +122,7 @@ impl<H: Host> Employer<H> {
         match self.cancel(&prepared.proposal).await {
             Ok(()) => error,
             Err(cause) => HostError::Unknown(format!(
-                "{error}. Its approval could not be cancelled ({cause}), and can be sent for an hour"
+                "{error}. Its approval could not be cancelled ({cause}), and can be sent until it expires"
             ))
             .into(),
         }
@@ -130,10 +130,6 @@ impl<H: Host> Employer<H> {
 
     /// Voids every approval that is held up on its way to the ledger, and every proposal. Either officer may.
     pub async fn void_approvals(&self) -> Result<(), Error> {
-        if self.firm.dues().await?.is_none() && !self.has_approver().await? {
-            // Until the network has released that call, a change that changes nothing does the same.
-            return self.apply(&Job::Name(self.name().await?), |_| ()).await.map(drop);
-        }
         self.send_as_officer(Contract::voidApprovalsCall {}).await
     }
 }

@@ -9,7 +9,6 @@ use super::{Employer, Sent};
 use crate::{
     Error, Host, Job, NewTerms, Progress,
     abi::{Contract, Contract::ContractCalls as Call},
-    firm::VALIDITY_S,
 };
 
 impl<H: Host> Employer<H> {
@@ -20,7 +19,7 @@ impl<H: Host> Employer<H> {
         version: u64,
         report: impl Fn(Progress),
     ) -> Result<Option<Sent>, Error> {
-        let mut rest = match self.prepare(job, VALIDITY_S).await {
+        let mut rest = match self.prepare(job, self.firm.validity_s().await?).await {
             Ok(rest) => rest,
             Err(error @ (Error::Host(_) | Error::NeedsReference { .. })) => return Err(error),
             Err(_) => return Ok(None),

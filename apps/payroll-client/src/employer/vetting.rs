@@ -72,7 +72,7 @@ impl<H: Host> Employer<H> {
     pub(super) async fn vet_proposal(&self, proposal: &Proposal) -> Result<(), Error> {
         self.vet_firm(proposal)?;
         let (summary, now) = (self.firm.summary().await?, self.firm.host.now().await?);
-        if summary.termsVersion != proposal.terms_version && self.firm.dues().await?.is_some() {
+        if summary.termsVersion != proposal.terms_version {
             // Its own steps raise the version too, as a renewal does.
             let own = self.firm.view(Contract::progressOfCall { id: self.message(proposal).digest }).await?;
             if own.isCancelled
@@ -108,8 +108,7 @@ impl<H: Host> Employer<H> {
 
     async fn is_cancelled(&self, proposal: &Proposal) -> Result<bool, Error> {
         let id = self.message(proposal).digest;
-        Ok(self.firm.dues().await?.is_some()
-            && self.firm.view(Contract::progressOfCall { id }).await?.isCancelled)
+        Ok(self.firm.view(Contract::progressOfCall { id }).await?.isCancelled)
     }
 
     pub(super) fn vet_firm(&self, proposal: &Proposal) -> Result<(), Error> {

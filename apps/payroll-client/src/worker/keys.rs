@@ -45,7 +45,7 @@ impl<H: Host> Worker<H> {
         }
         match self.holder().await {
             Ok(None) => self.declare_key(Holder::Wallet).await,
-            // The code of 0.2.0 cannot be asked, and must not keep anybody from reading.
+            // An earlier release's code must not keep anybody from reading.
             Ok(Some(_)) | Err(Error::Refused(Refusal::UnknownFunction(_))) => Ok(()),
             Err(error) => Err(error),
         }

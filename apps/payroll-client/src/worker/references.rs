@@ -9,7 +9,7 @@ use veilpay_payroll_rules::Cents;
 use super::{Worker, remainder};
 use crate::{
     Error, Host, Message,
-    abi::{self, Contract, Contract::ContractErrors as Refusal},
+    abi::{self, Contract},
     bindings, earlier_reader_secret, exposes_earlier_reader,
     message::PayrollKey,
     secret::Secret,
@@ -40,12 +40,9 @@ impl<H: Host> Worker<H> {
         }
         fits?;
         self.keep_secret(worker, derived).await?;
-        match self.kept_secret().await? {
-            // Another process may have come first.
-            Some(kept) => firm.open_secret(worker.reader, &kept).await.map(key),
-            None if self.derived_secret(worker).await? == derived => Ok(key(derived)),
-            None => Err(Error::Refused(Refusal::UnknownFunction(Contract::UnknownFunction))),
-        }
+        // Another process may have come first.
+        let Some(kept) = self.kept_secret().await? else { return Ok(key(derived)) };
+        firm.open_secret(worker.reader, &kept).await.map(key)
     }
 
     /// For a worker with no kept secret: whether another key, or another signer of its wallet, may have drawn under 0.2.0.
@@ -55,19 +52,12 @@ impl<H: Host> Worker<H> {
         if worker.drawnUnder.is_zero() {
             return Ok(false);
         }
-        match self.firm.view(Contract::wasRecoveredCall { account }).await {
-            Err(Error::Refused(Refusal::UnknownFunction(_))) => {
-                Ok([worker.owner, worker.reader] != [account; 2])
-            }
-            was_recovered => Ok(was_recovered? || worker.reader != account),
-        }
+        Ok(self.firm.view(Contract::wasRecoveredCall { account }).await? || worker.reader != account)
     }
 
     pub(super) async fn kept_secret(&self) -> Result<Option<[B256; 2]>, Error> {
-        match self.firm.view(Contract::secretOfCall { account: self.account }).await {
-            Err(Error::Refused(Refusal::UnknownFunction(_))) => Ok(None),
-            kept => Ok(Some(kept?).filter(|it| !it[0].is_zero())),
-        }
+        let kept = self.firm.view(Contract::secretOfCall { account: self.account }).await?;
+        Ok(Some(kept).filter(|it| !it[0].is_zero()))
     }
 
     pub(super) async fn derived_secret(&self, worker: &abi::Worker) -> Result<Secret, Error> {
@@ -77,8 +67,7 @@ impl<H: Host> Worker<H> {
         let message = Message::new(&host.network(), self.firm.address(), &PayrollKey { purpose });
         let signature = host.sign(worker.owner, &message).await?;
         // Only a secret that is kept before the first advance may differ from that of 0.2.0.
-        let is_first = worker.drawnUnder.is_zero() && self.firm.dues().await?.is_some();
-        let seed = if is_first && exposes_earlier_reader(&signature) {
+        let seed = if worker.drawnUnder.is_zero() && exposes_earlier_reader(&signature) {
             host.random()
         } else {
             earlier_reader_secret(&signature)
@@ -86,10 +75,10 @@ impl<H: Host> Worker<H> {
         Ok(Secret::derive(seed.as_slice()))
     }
 
-    /// Has the firm keep it, unless it has one already, or its code cannot yet.
+    /// Has the firm keep it, unless it has one already.
     pub(super) async fn keep_secret(&self, worker: &abi::Worker, secret: Secret) -> Result<(), Error> {
         let (firm, account) = (&self.firm, self.account);
-        if self.may_have_lost_secret(worker).await? || firm.dues().await?.is_none() {
+        if self.may_have_lost_secret(worker).await? {
             return Ok(());
         }
         let mut inputs = firm.encrypt(bindings::worker(account), secret.halves()).await?;

@@ -48,7 +48,7 @@ impl Desk {
         self.call("helper", self.address, recoverCall { account: ann, reader: helper }).await;
     }
 
-    async fn top_up(&self, party: &str) {
+    pub async fn top_up(&self, party: &str) {
         let call = topUpCall { accounts: vec![self.address_of(party)], amount: U256::from(1_000 * GIFT) };
         self.call("boss", self.token.unwrap().0, call).await;
     }
@@ -179,10 +179,9 @@ fn the_first_note_after_the_release_has_a_secret_that_a_key_lost_before_it_never
                 desk.world.view(desk.address, Contract::profilesOfCall { accounts: desk.staff().into() });
             Vec::from_iter(profiles.iter().map(|it| it.secret.map(|half| desk.world.value(half))))
         };
+        desk.pay_under_0_2_0(Job::Pay(payday(month(2027, 1), &desk.staff(), false))).await;
         desk.lose_anns_key_under_0_2_0().await;
         let known = secrets();
-        desk.must(Job::Pay(payday(month(2027, 1), &desk.staff(), false))).await;
-        assert_eq!(secrets(), known);
         desk.world.release(Code::Present);
         desk.must(Job::Pay(payday(month(2027, 2), &desk.staff(), false))).await;
         assert!(secrets()[0] != known[0] && secrets()[1] == known[1]);
@@ -246,15 +245,12 @@ fn a_key_that_withdraws_from_its_own_firm_after_a_takeover_keeps_that() {
                 desk.fetch().await;
             }
             let amount = dollars(800).into();
-            own.must(Job::Withdraw(Withdrawal {
-                amount,
-                to: ann,
-                reference: "profit".into(),
-                replaces: None,
-            }))
-            .await;
             if code == Code::Released {
+                own.withdraw_under_0_2_0(dollars(800), ann).await;
                 desk.world.release(Code::Present);
+            } else {
+                let reference = "profit".into();
+                own.must(Job::Withdraw(Withdrawal { amount, to: ann, reference, replaces: None })).await;
             }
             assert_eq!((desk.fetch().await, desk.tokens_of("ann")), (vec![ann], amount), "{code:?}");
         }

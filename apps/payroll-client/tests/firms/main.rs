@@ -10,4 +10,5 @@ mod references;
 mod renewals;
 mod restores;
 mod rig;
+mod slow_finality;
 mod upgrading;

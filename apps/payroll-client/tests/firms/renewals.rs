@@ -1,9 +1,9 @@
 //! Proposals that each renew the secrets which a former key knows.
 
 use futures::executor::block_on;
-use veilpay_payroll_client::{Employer, Error, Job, Proposal};
+use veilpay_payroll_client::{Employer, Error, Job, Proposal, abi::Contract::keyChangesOfCall};
 
-use crate::rig::{Code, Desk, Setup, dollars, month, payday};
+use crate::rig::{Desk, Setup, dollars, month, payday};
 
 async fn approved(desk: &Desk, job: &Job) -> Proposal {
     let mut proposal = desk.employer().await.prepare(job, Proposal::VALID_S).await.unwrap().proposal;
@@ -54,9 +54,17 @@ fn two_proposals_under_one_reference_count_once() {
 #[test]
 fn an_approver_signs_no_proposal_that_leaves_a_renewal_out() {
     block_on(async {
-        let desk = Desk::open(Setup { code: Code::Released, has_approver: true, ..Setup::default() }).await;
-        let mut proposal = approved(&desk, &deposit()).await;
-        desk.world.release(Code::Present);
+        let mut desk = Desk::open(Setup { has_approver: true, ..Setup::default() }).await;
+        desk.deposit(dollars(1), "renews").await;
+        let asked = keyChangesOfCall { accounts: vec![desk.address] };
+        let before = desk.world.view(desk.address, asked);
+        desk.must(desk.handover("heir", Some("cfo")).await).await;
+        desk.boss = "heir";
+
+        let clerk = desk.party("heir");
+        clerk.pretend::<keyChangesOfCall>(&before);
+        let cheat = Employer::new(desk.firm(&clerk).await);
+        let mut proposal = cheat.prepare(&deposit(), Proposal::VALID_S).await.unwrap().proposal;
         let signed = desk.officer("cfo").await.countersign(&deposit(), &mut proposal).await;
         assert!(matches!(signed, Err(Error::OtherProposal)));
     })

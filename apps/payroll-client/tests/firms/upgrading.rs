@@ -1,73 +1,79 @@
-//! Firms of 0.2.0, before and after the release of code.
+//! Firms on an earlier release's code, before and after the release of this one's.
 
 use futures::executor::block_on;
-use veilpay_payroll_client::{Error, Job, Withdrawal, abi::Contract::ContractErrors::UnknownFunction};
+use veilpay_payroll_client::{
+    Employer, Error, Founding, Host, Job, abi::Contract::ContractErrors::UnknownFunction,
+};
 
-use crate::rig::{Code, Desk, Setup, dollars, month, payday};
-
-const OLD: Setup =
-    Setup { code: Code::Released, has_token: true, has_approver: true, has_wallets: false, has_moved: false };
+use crate::rig::{Code, Desk, RATES, Setup, dollars, month, payday};
 
 #[test]
-fn a_firm_with_an_approver_pays_before_the_release_and_only_its_officers_open_the_proposal() {
+fn earlier_code_is_read_and_nothing_is_sent_to_it_until_the_release() {
+    block_on(async {
+        for code in [Code::Released, Code::Last] {
+            let desk = Desk::open(Setup { code, has_token: true, ..Setup::default() }).await;
+            let pay = |number| Job::Pay(payday(month(2027, number), &desk.staff(), false));
+            desk.pay_under_0_2_0(pay(1)).await;
+            let [mut boss, mut ann] = ["boss", "ann"].map(|it| desk.party(it));
+            (boss.is_of_this_release, ann.is_of_this_release) = (true, true);
+            let (employer, worker) =
+                (Employer::new(desk.firm(&boss).await), desk.worker(&ann).await.unwrap());
+
+            assert_eq!(employer.treasury().await.unwrap(), dollars(991_800).into());
+            assert_eq!(employer.totals(1).await.unwrap().lines.gross, dollars(8_200).into());
+            assert_eq!(employer.firm().unpaid(&month(2027, 2)).await.unwrap().missed, desk.staff());
+            assert_eq!(employer.firm().due().await.unwrap().runs, []);
+            assert_eq!(worker.headroom().await.unwrap(), dollars(1_000).into());
+
+            let founding = Founding {
+                rates: RATES,
+                year: 2027,
+                reader: boss.reader(),
+                predecessor: None,
+                reference: "second".into(),
+                backing: None,
+            };
+            for refused in [
+                desk.carry_out(&boss, &pay(2)).await,
+                employer.void_approvals().await,
+                worker.advance(dollars(10), "bike").await.map(drop),
+                worker.collect(ann.actor()).await.map(drop),
+                Employer::create(boss.clone(), &founding, "Beta").await.map(drop),
+            ] {
+                assert!(matches!(refused, Err(Error::Refused(UnknownFunction(_)))), "{code:?}: {refused:?}");
+            }
+            assert_eq!((boss.sent(), ann.sent()), (0, 0));
+
+            desk.world.release(Code::Present);
+            desk.carry_out(&boss, &pay(2)).await.unwrap();
+            assert_eq!(worker.collect(ann.actor()).await.unwrap(), dollars(6_120).into());
+        }
+    })
+}
+
+#[test]
+fn a_firm_that_got_its_approver_under_0_2_0_pays_and_only_its_officers_open_the_proposal() {
     block_on(async {
         for has_wallets in [false, true] {
-            let desk = Desk::open(Setup { has_wallets, ..OLD }).await;
-            for (number, code) in [(1, None), (2, None), (3, Some(Code::Present))] {
-                code.inspect(|&it| desk.world.release(it));
-                let job = Job::Pay(payday(month(2027, number), &desk.staff(), false));
-                desk.carry_out(&desk.party("boss"), &job).await.unwrap();
-                let totals = desk.employer().await.totals(number as u32).await.unwrap();
-                assert_eq!((totals.is_due, totals.lines.gross), (false, dollars(8_200).into()));
+            let setup = Setup {
+                code: Code::Released,
+                has_token: true,
+                has_approver: true,
+                has_wallets,
+                has_moved: false,
+            };
+            let desk = Desk::open(setup).await;
+            desk.world.release(Code::Present);
+            let job = Job::Pay(payday(month(2027, 1), &desk.staff(), false));
+            desk.carry_out(&desk.party("boss"), &job).await.unwrap();
+            let totals = desk.employer().await.totals(1).await.unwrap();
+            assert_eq!((totals.is_due, totals.lines.gross), (false, dollars(8_200).into()));
 
-                let file = desk.file.borrow().clone().unwrap();
-                for stranger in ["ann", "founder"] {
-                    let key = Some(desk.address_of(stranger));
-                    assert!(desk.officer(stranger).await.open_proposal(&file, key).await.is_err());
-                }
+            let file = desk.file.borrow().clone().unwrap();
+            for stranger in ["ann", "founder"] {
+                let key = Some(desk.address_of(stranger));
+                assert!(desk.officer(stranger).await.open_proposal(&file, key).await.is_err());
             }
         }
-    })
-}
-
-#[test]
-fn cancelling_never_says_that_a_withdrawal_is_called_off_while_it_waits() {
-    block_on(async {
-        let desk = Desk::open(OLD).await;
-        let (job, to) = (desk.withdrawal("loan"), desk.address_of("bank"));
-        desk.submit(&desk.party("boss"), &job).await.unwrap();
-        let (cfo, file) = (desk.officer("cfo").await, desk.file.take().unwrap());
-        for code in [None, Some(Code::Present)] {
-            code.inspect(|&it| desk.world.release(it));
-            assert!(matches!(cfo.cancel_file(&file).await, Err(Error::WithdrawalLeft(it)) if it == to));
-        }
-        cfo.call_off(cfo.firm().due().await.unwrap().withdrawal.unwrap()).await.unwrap();
-        cfo.cancel_file(&file).await.unwrap();
-        assert_eq!(desk.employer().await.treasury().await.unwrap(), dollars(1_000_000).into());
-    })
-}
-
-#[test]
-fn what_the_old_code_cannot_stop_is_not_called_done() {
-    block_on(async {
-        let desk = Desk::open(OLD).await;
-        let [ann, bob] = desk.staff();
-        for job in [Job::Dismiss(vec![bob]), Job::Pay(payday(month(2027, 1), &[ann], true))] {
-            desk.must(job.clone()).await;
-            let repeat = desk.submit(&desk.party("boss"), &job).await;
-            assert!(matches!(repeat, Err(Error::Refused(UnknownFunction(_)))), "{job:?}");
-        }
-    })
-}
-
-#[test]
-fn both_officers_call_a_withdrawal_off_before_the_release() {
-    block_on(async {
-        let desk = Desk::open(OLD).await;
-        desk.submit(&desk.party("boss"), &desk.withdrawal("loan")).await.unwrap();
-        let employer = desk.employer().await;
-        let waiting = employer.firm().due().await.unwrap().withdrawal.unwrap();
-        desk.must(Job::Withdraw(Withdrawal::calling_off(waiting))).await;
-        assert_eq!(employer.treasury().await.unwrap(), dollars(1_000_000).into());
     })
 }

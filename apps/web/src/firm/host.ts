@@ -3,6 +3,7 @@
 import {
   carryInputs,
   getFinalHash,
+  getFinalityS,
   getLedgerTime,
   getNewestBlock,
   type Handle,
@@ -150,6 +151,7 @@ export function hostOf(keys: Keys, watch: Watch = {}) {
   const later = {
     ...keys.predecessor,
     now: async () => Number(await getLedgerTime(ledger)),
+    finalityS: () => getFinalityS(ledger),
     // A transaction that asks for a whole block waits for an empty one.
     mostGas: async () => Math.min(2 ** 24, Number(((await ledger.getBlock()).gasLimit / 4n) * 3n)),
     isFirm: (address: Address) => isFirm(visitor, address),

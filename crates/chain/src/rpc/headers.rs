@@ -122,6 +122,15 @@ impl Rpc {
         }
     }
 
+    /// How long blocks now take to become final, in the ledger's seconds. One pause in the making of blocks does not
+    /// count, so it is the shorter of two spans: the blocks that are not final, and as many before them.
+    pub async fn finality_s(&self) -> Result<u64, RpcError> {
+        let (last, head) = (self.header(Tag::Finalized).await?, self.header(Tag::Head).await?);
+        let number = U64::from(last.number.saturating_sub(head.number.saturating_sub(last.number)));
+        let first: Header = until_found(|| self.request(BY_NUMBER, json!([number, false]))).await?;
+        Ok(head.timestamp.saturating_sub(last.timestamp).min(last.timestamp.saturating_sub(first.timestamp)))
+    }
+
     /// The height of the newest finalized block that this `Rpc` or a clone of it has seen. It makes no call.
     pub fn known_finalized(&self) -> u64 {
         self.endpoint.furthest.lock().finalized.as_ref().map_or(0, |header| header.number)

@@ -7,6 +7,7 @@ import { canReach } from '../recipient.ts'
 import { finalState } from './balance.ts'
 import type { MoveTokensParameters } from './order.ts'
 import { ownerOf, send } from './send.ts'
+import { checkVersion } from './token.ts'
 
 /** As in `Token.sol`. */
 const CREDITS_PER_CLAIM = 12
@@ -25,6 +26,7 @@ export async function claimTokens(
 ): Promise<boolean> {
   if (!(await wait.forLedger(() => canReach(context, token, { to, isAsset: false }))))
     throw new TokenRefusedError(`whatever is sent to ${to} would be lost`)
+  await wait.forLedger(() => checkVersion(context, token))
   const { available, pending } = await wait.forLedger(() =>
     finalState(context, token, zeroHash, typed),
   )

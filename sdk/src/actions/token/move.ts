@@ -13,9 +13,10 @@ import { sum } from '../../lists.ts'
 import { depositByAnother } from '../deposits.ts'
 import { canReach, isVouchedFor } from '../recipient.ts'
 import { finalState, open, type State, untilItIsFinal } from './balance.ts'
-import { KINDS, type MoveTokensParameters, NEEDS_RELEASE, type Order } from './order.ts'
+import { KINDS, type MoveTokensParameters, type Order } from './order.ts'
 import { isOvertaken, ownerOf, type Sent } from './send.ts'
 import { spend } from './spend.ts'
+import { checkVersion } from './token.ts'
 import { wrap } from './wrap.ts'
 
 /** In a row that leave the balance as it was. Each reorganization may cost one. */
@@ -60,12 +61,12 @@ export async function moveTokens(
     key: keccak256(stringToHex(reference)),
   }
   await untilItIsFinal(context, token, wait)
+  await wait.forLedger(() => checkVersion(context, token))
   const sent: Sent = { count: 0 }
   let [balance, idleSteps]: [Handle | bigint | undefined, number] = [undefined, 0]
   try {
     for (;;) {
       const state = await wait.forLedger(() => finalState(context, token, order.key))
-      if (colleagues && state.pending.needsRelease) throw new TokenRefusedError(NEEDS_RELEASE)
       const others =
         state.done.kind === 0 &&
         (await wait.forLedger(() => depositByAnother(context.ledger, order, state.blockHash)))

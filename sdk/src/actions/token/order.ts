@@ -7,8 +7,6 @@ import type { Token } from './token.ts'
 
 /** As `Token.Kind`. */
 export const KINDS = { wrap: 1, transfer: 2, unwrap: 3 }
-export const NEEDS_RELEASE =
-  "this network's key nodes must first release the new code, with `veilpay network deploy-code` and `veilpay committee release`"
 
 export type MoveTokensParameters = WaitOptions & {
   token: Token

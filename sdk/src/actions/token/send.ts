@@ -10,6 +10,7 @@ import {
   erc20Abi,
   isAddressEqual,
   UserRejectedRequestError,
+  zeroAddress,
 } from 'viem'
 import { getTransaction, simulateContract, writeContract } from 'viem/actions'
 import { tokenAbi } from '../../artifacts.ts'
@@ -27,6 +28,7 @@ import {
 import type { Wait } from '../../gateway/wait.ts'
 import { waitForReceipt } from '../../receipts.ts'
 import { type Send, transact } from '../../transact.ts'
+import { isRevert } from '../../verdict.ts'
 import { type Relay, signCall } from '../relayed.ts'
 
 /** A credit is dearer if another lands first, and so is work that the quota no longer covers. */
@@ -59,8 +61,12 @@ export async function send(
   await wait.forLedger(() => simulateContract(ledger, call))
   if (relay) {
     let data = encodeFunctionData(call)
-    // Anyone may finalize.
-    if (functionName !== 'finalize')
+    // Anyone may finalize for an hour, which saves a prompt unless finality took longer.
+    const byAnyone = () =>
+      simulateContract(ledger, { ...call, account: zeroAddress }).then(Boolean, (error: unknown) =>
+        isRevert(error) ? false : Promise.reject(error),
+      )
+    if (functionName !== 'finalize' || !(await wait.forLedger(byAnyone)))
       data = await wait.forWallet(signCall(context, call.account, address, data))
     // A relayer that turns it down could still send it.
     sent.count++

@@ -10,7 +10,7 @@ import { decryptPublic } from '../decryptPublic.ts'
 import { encryptWitness } from '../encryptCarries.ts'
 import { encryptInput } from '../encryptInput.ts'
 import { open, type State } from './balance.ts'
-import { NEEDS_RELEASE, type Order } from './order.ts'
+import type { Order } from './order.ts'
 import { ownerOf, type Sent, send } from './send.ts'
 
 /** First takes in what is pending, needed or not, so that the ledger shows nothing of the amount. */
@@ -25,9 +25,8 @@ export async function spend(
   if (pending.deposited + sum(values) < order.amount)
     throw new TokenRefusedError('the balance is too small')
   const isShort = sum(values.slice(0, available.length)) < order.amount
-  if (pending.needsRelease && isShort) throw new TokenRefusedError(NEEDS_RELEASE)
   const picked = pickCredits(available[0], pending, values.slice(available.length))
-  if (picked && (isShort || !(sent.hasApplied || pending.needsRelease))) {
+  if (picked && (isShort || !sent.hasApplied)) {
     await send(context, order.token.address, 'applyPending', picked, wait, undefined, order.relay)
     sent.hasApplied = true
     return

@@ -15,6 +15,8 @@ import { type App, deployApp, verifyApp } from '../apps.ts'
 import { requestQuota } from '../quotas.ts'
 
 const NAME = codeName('token')
+/** As in `Upgradeable.sol`. */
+const CODE_VERSION = 4n
 
 /** One that runs this network's code. Anyone can make one, of any asset, so check that too. */
 export type Token = App & { readonly asset: Address }
@@ -40,6 +42,17 @@ export async function verifyToken(
     readContract(ledger, { address, abi: tokenAbi, functionName: 'asset', ...block }),
   )
   return { ...app, asset }
+}
+
+/** Fails while the network runs an earlier release's code, which is only read. */
+export async function checkVersion({ ledger }: Context, { address }: Token) {
+  const version = await readNewest(ledger, 'finalized', (block) =>
+    readContract(ledger, { address, abi: tokenAbi, functionName: 'codeVersion', ...block }),
+  ).catch((error: unknown) => (isRevert(error) ? 0n : Promise.reject(error)))
+  if (version < CODE_VERSION)
+    throw new TokenRefusedError(
+      "this network runs an earlier release's contracts, which this SDK only reads. Its key nodes upgrade them with `veilpay network deploy-code` and `veilpay committee release`. Until then, use the earlier SDK",
+    )
 }
 
 export async function createToken(context: Context, { asset }: { asset: Address }): Promise<Token> {

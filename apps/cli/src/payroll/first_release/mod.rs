@@ -43,7 +43,8 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             let watcher = party.watcher().await?;
             output.progress("Deploying, and waiting for finality");
             let founding = Founding { rates, year, reference: &reference.reference };
-            let (employer, when) = founding.ensure(client, &watcher, identity, party.timeout()).await?;
+            let (employer, when) =
+                founding.ensure(client, &watcher, identity, party.host().await?.timeout()).await?;
             if when == When::Before {
                 output.progress(format!("This firm was created before. {HOW_TO_REPEAT}"));
             }
@@ -250,7 +251,7 @@ impl Party {
     pub async fn old_firm(&self, address: Address) -> Result<Firm> {
         Ok(Firm::open(self.client().await?, &self.watcher().await?, address)
             .await?
-            .with_timeout(self.timeout()))
+            .with_timeout(self.host().await?.timeout()))
     }
 }
 

@@ -14,7 +14,9 @@ use crate::{
 };
 
 pub async fn payslips(party: &Party, firm: Address) -> Result<Payslips> {
-    Ok(Payslips::at(party.client().await?, firm, party.identity()?).await?.with_timeout(party.timeout()))
+    Ok(Payslips::at(party.client().await?, firm, party.identity()?)
+        .await?
+        .with_timeout(party.host().await?.timeout()))
 }
 
 pub async fn payslip(party: &Party, firm: Address, run: Option<u32>, output: Output) -> Result<()> {

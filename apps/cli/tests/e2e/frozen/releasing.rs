@@ -126,6 +126,12 @@ async fn a_release_outlasts_kills_and_reorganizations_and_cancels_no_other_chang
     };
     assert!(!eventually("`status` knows the code", runs_own_code).await);
 
+    let is_of_treasury = |it: &&Read| it.command.starts_with("payroll treasury");
+    let treasury = thawed.expected.reads.iter().rfind(is_of_treasury).unwrap();
+    thawed.run(treasury).await;
+    let change = treasury.command.replace("treasury", "name Other");
+    veilpay(thawed.dir(), &change).await.failed(4, "which this program only reads");
+
     // It waits for ever, since the newcomer does not register.
     let (sitting, _) = net.rpc().sitting(net.network(), Tag::Finalized).await.unwrap();
     let pair = (net.identity(NodeId::operator(0)).address(), thawed.key("ann").address());

@@ -145,8 +145,13 @@ impl Story {
         let (period, is_itemised) =
             (PayPeriod { off_cycle, ..month(self.year, self.month) }, self.dice.gen_bool(0.4));
         let (first, mut file) = (self.payments.len(), Vec::new());
+        let is_released = self.desk.world.runs() == Code::Present;
         for worker in self.employed() {
             if self.has_pay(worker, period) || self.dice.gen_bool(0.2) {
+                continue;
+            }
+            // That would take a check of her cover, which 0.2.0 lacks.
+            if !is_released && is_itemised && worker == ANN {
                 continue;
             }
             let mut cents = || Cents(self.dice.gen_range(0..50_000));
@@ -187,7 +192,11 @@ impl Story {
         if file.is_empty() {
             return;
         }
-        self.desk.must(Job::Pay(Payday { period, label: 0, is_held: true, rows: rows(file) })).await;
+        let job = Job::Pay(Payday { period, label: 0, is_held: is_released, rows: rows(file) });
+        match is_released {
+            true => self.desk.must(job).await,
+            false => _ = self.desk.submit(&self.desk.party(self.desk.boss), &job).await.unwrap(),
+        }
         let (employer, paid) = (self.desk.employer().await, self.account(self.payments[first].worker));
         let run = employer.firm().payments_in(paid, self.year).await.unwrap().pop().unwrap().0.run;
         self.payments[first..].iter_mut().for_each(|it| it.run = run);
@@ -215,7 +224,10 @@ impl Story {
 
     async fn release(&mut self) {
         let employer = self.desk.employer().await;
-        employer.release(&employer.firm().due().await.unwrap()).await.unwrap();
+        match self.desk.world.runs() {
+            Code::Present => employer.release(&employer.firm().due().await.unwrap()).await.unwrap(),
+            _ => employer.fund().await.unwrap(),
+        }
         self.payments.iter_mut().for_each(|it| it.is_due = false);
     }
 
@@ -286,7 +298,12 @@ async fn play(seed: u64) {
     // This program moves no firm under the old code.
     let code = if is_old && !has_moved { Code::Released } else { Code::Present };
     let setup = Setup { code, has_token, has_approver, has_wallets, has_moved };
-    let (mut story, mut is_released) = (Story::begin(seed, setup).await, code == Code::Present);
+    let mut story = Story::begin(seed, setup).await;
+    // Nor does it pay there once the officers have changed.
+    let mut is_released = code == Code::Present || has_approver || has_wallets;
+    if is_released {
+        story.desk.world.release(Code::Present);
+    }
     for step in 1..=STEPS {
         story.step(is_released).await;
         if step == STEPS / 3 {

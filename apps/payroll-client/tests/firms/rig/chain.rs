@@ -33,6 +33,8 @@ pub enum Code {
     Present,
     /// That of 0.2.0.
     Released,
+    /// That of the last release.
+    Last,
 }
 
 #[derive(Clone, Default)]
@@ -41,6 +43,10 @@ pub struct Chain {
     pub values: Values,
     /// By the block's number.
     pub logs: Vec<Rc<[Log]>>,
+    pub runs: Code,
+    /// So long passes after each transaction, before its sender goes on.
+    pub finality_s: u64,
+    waited_s: u64,
     state: InMemoryDB,
 }
 
@@ -93,18 +99,25 @@ impl Chain {
                     .map(|name| creations.iter().rfind(|it| it.name == name).unwrap().address)
             }
             Code::Released => {
-                let (mut entry, mut hash) = (Address::ZERO, B256::ZERO);
-                for module in ["Readers", "Staff", "Views", "Payments", "Office"] {
-                    let code = [artifact(&format!("released/4cd33282/Firm{module}")), hash.to_vec()].concat();
-                    (hash, entry) = (keccak256(&code), self.create(code));
-                }
-                [self.create(artifact("released/4cd33282/Token")), entry]
+                self.create_released("4cd33282", &["Readers", "Staff", "Views", "Payments", "Office"])
             }
+            Code::Last => self
+                .create_released("45467612", &["Readers", "Staff", "Money", "Views", "Payments", "Office"]),
         };
         for (name, code) in ["token", "payroll"].map(code_name).into_iter().zip(codes) {
             let call = releaseCall { name, code }.abi_encode();
             self.send(contracts.committees, contracts.releases, call.into(), MOST_GAS).unwrap();
         }
+        self.runs = code;
+    }
+
+    fn create_released(&mut self, release: &str, modules: &[&str]) -> [Address; 2] {
+        let (mut entry, mut hash) = (Address::ZERO, B256::ZERO);
+        for module in modules {
+            let code = [artifact(&format!("released/{release}/Firm{module}")), hash.to_vec()].concat();
+            (hash, entry) = (keccak256(&code), self.create(code));
+        }
+        [self.create(artifact(&format!("released/{release}/Token"))), entry]
     }
 
     /// Leaves what `veilpay ledger restore` does.
@@ -117,7 +130,7 @@ impl Chain {
     }
 
     pub fn now(&self) -> u64 {
-        START_S + self.logs.len() as u64
+        START_S + self.waited_s + self.logs.len() as u64
     }
 
     pub fn code(&self, account: Address) -> Bytes {
@@ -142,6 +155,7 @@ impl Chain {
             }
         }
         self.logs.push(result.logs().into());
+        self.waited_s += self.finality_s;
         Ok(result.into_logs())
     }
 
@@ -161,8 +175,10 @@ impl Chain {
     fn create(&mut self, code: Vec<u8>) -> Address {
         let factory = self.network.contracts.factory;
         let address = factory.create2_from_code(B256::ZERO, &code);
-        let call = Create2Factory::createCall { initCode: code.into() }.abi_encode();
-        self.send(DEPLOYER, factory, call.into(), MOST_GAS).unwrap();
+        if self.code(address).is_empty() {
+            let call = Create2Factory::createCall { initCode: code.into() }.abi_encode();
+            self.send(DEPLOYER, factory, call.into(), MOST_GAS).unwrap();
+        }
         address
     }
 

@@ -238,7 +238,7 @@ impl Desk {
         let (first, second) = (self.party(employer), approver.map(|it| self.party(it)));
         let (employer, approver, reader) = (first.actor(), second.as_ref().map(Party::actor), first.reader());
         let office = self.employer().await;
-        if office.firm().dues().await.unwrap().is_none() {
+        if self.world.runs() == Code::Released {
             return super::released::handover(office.firm(), &first, second.as_ref()).await;
         }
         let mut consents = BTreeMap::new();

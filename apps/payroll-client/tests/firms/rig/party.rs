@@ -9,13 +9,13 @@ use alloy_primitives::{Address, B256, Bytes, Log, U256, keccak256};
 use alloy_sol_types::{SolCall, SolValue, sol};
 use futures::future::LocalBoxFuture;
 use veilpay_payroll_client::{
-    Host, HostError, Message, Network, Opened, Opening, Plaintext, TxLog, reader_secret,
+    Host, HostError, Message, Network, Opened, Opening, Plaintext, TxLog, check_version, reader_secret,
 };
 use veilpay_protocol::Identity;
 
 use super::{
     chain::{Chain, Code, MOST_GAS, artifact, key},
-    plain,
+    plain, released,
 };
 
 sol! {
@@ -48,6 +48,14 @@ impl World {
         self.chain.borrow_mut().release(code);
     }
 
+    pub fn runs(&self) -> Code {
+        self.chain.borrow().runs
+    }
+
+    pub fn slow_finality_to(&self, seconds: u64) {
+        self.chain.borrow_mut().finality_s = seconds;
+    }
+
     /// Forgets the logs of all blocks so far.
     pub fn prune(&self) {
         self.chain.borrow_mut().logs.fill(Rc::default());
@@ -62,7 +70,7 @@ impl World {
         let own = key(name);
         let reader = reader_secret(own.sign(Message::sign_in(&self.network()).digest).0.as_slice(), None);
         let keys = Rc::new([own, Identity::from_secret(&reader.0).unwrap()]);
-        Party { world: self.clone(), keys, wallet: None, fate: Rc::default() }
+        Party { world: self.clone(), keys, wallet: None, is_of_this_release: false, fate: Rc::default() }
     }
 
     /// A contract wallet that takes the signatures of `signer`.
@@ -95,6 +103,8 @@ pub struct Party {
     /// Its own, and the reader that follows from it.
     keys: Rc<[Identity; 2]>,
     pub wallet: Option<Address>,
+    /// Otherwise it stands in for the program of whichever release the network runs, to leave that release's data.
+    pub is_of_this_release: bool,
     fate: Rc<Fate>,
 }
 
@@ -106,6 +116,8 @@ struct Fate {
     sent_after: RefCell<Vec<usize>>,
     dies_after: Cell<Option<usize>>,
     was_overtaken: Cell<bool>,
+    /// A view's selector, and the output that it gets for it.
+    pretence: RefCell<Option<([u8; 4], Bytes)>>,
     rival: RefCell<Option<(usize, LocalBoxFuture<'static, ()>)>>,
 }
 
@@ -139,6 +151,10 @@ impl Party {
         self.fate.rival.replace(Some((calls, Box::pin(rival))));
     }
 
+    pub fn pretend<C: SolCall>(&self, output: &C::Return) {
+        self.fate.pretence.replace(Some((C::SELECTOR, C::abi_encode_returns(output).into())));
+    }
+
     /// Says so only once.
     pub fn was_overtaken(&self) -> bool {
         self.fate.was_overtaken.take()
@@ -152,6 +168,10 @@ impl Party {
             self.fate.was_overtaken.set(true);
         }
         self.alive()
+    }
+
+    fn plays_0_2_0(&self) -> bool {
+        !self.is_of_this_release && self.world.runs() == Code::Released
     }
 
     fn alive(&self) -> Result<(), HostError> {
@@ -192,6 +212,14 @@ impl Host for Party {
         Ok(self.world.chain.borrow().now())
     }
 
+    async fn finality_s(&self) -> Result<u64, HostError> {
+        Ok(self.world.chain.borrow().finality_s)
+    }
+
+    async fn check_version(&self) -> Result<(), HostError> {
+        if self.is_of_this_release { check_version(self).await } else { Ok(()) }
+    }
+
     async fn most_gas(&self) -> Result<u64, HostError> {
         Ok(MOST_GAS)
     }
@@ -215,7 +243,15 @@ impl Host for Party {
     async fn view(&self, to: Address, calls: Vec<Bytes>) -> Result<Vec<Bytes>, HostError> {
         self.turn().await?;
         let chain = self.world.chain.borrow();
-        calls.into_iter().map(|call| chain.view(to, call).map_err(HostError::Reverted)).collect()
+        let pretended = |call: &[u8]| match &*self.fate.pretence.borrow() {
+            Some((selector, output)) if call.starts_with(selector) => Some(output.clone()),
+            _ => self.plays_0_2_0().then(|| released::answer(call))?,
+        };
+        let view = |call: Bytes| match pretended(&call) {
+            Some(output) => Ok(output),
+            None => chain.view(to, call).map_err(HostError::Reverted),
+        };
+        calls.into_iter().map(view).collect()
     }
 
     async fn logs(
@@ -260,6 +296,10 @@ impl Host for Party {
     }
 
     async fn send(&self, to: Address, data: Bytes, gas: Option<u64>) -> Result<Vec<Log>, HostError> {
+        self.check_version().await?;
+        if self.plays_0_2_0() && released::never_sent(&data) {
+            return Ok(Vec::new());
+        }
         self.turn().await?;
         let sent = self.world.chain.borrow_mut().send(self.sender(), to, data, gas.unwrap_or(MOST_GAS));
         let logs = sent.map_err(HostError::Reverted)?;
