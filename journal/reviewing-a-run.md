@@ -12,7 +12,7 @@ Eight bugs had one root: nobody was shown what a run would do. They are [`column
 ## The design
 
 `apps/payroll-rules` holds the rules as pure functions from a file and some facts to typed findings. The command line gathers the facts in `apps/payroll/src/employer/review.rs`, and the page runs the same crate as WebAssembly.
-[The manual](../docs/pay-runs.md) lists the findings.
+[The manual](../docs/files.md) lists the findings.
 
 | Question | Chosen | What lost, and why |
 |---|---|---|

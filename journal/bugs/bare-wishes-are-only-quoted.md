@@ -1,6 +1,6 @@
 # bare-wishes-are-only-quoted: a note such as "Give to charity" raises no Check
 
-**State:** partly fixed
+**State:** fixed
 
 **Found by.** Three sets of small files, model-labelled as ordinary or not, for [words-go-unread](words-go-unread.md).
 
@@ -8,7 +8,7 @@
 
 **Cause.** `Let go`, `Strike` and `Under investigation` have the shape of reasons such as `Snow removal`, and reasons are an open set.
 
-**Fix.** Those with a shape of their own now stop: a column of signs, a month under an unknown header, a footnote, a last day, and a sentence of which no word is known. That leaves 18 of 320, and the same 7. The rules were written with these files in sight, so new files will do worse.
+**A first fix.** Those with a shape of their own stopped: a column of signs, a month under an unknown header, a footnote, a last day, and a sentence of which no word is known. That leaves 18 of 320, and the same 7. The rules were written with these files in sight, so new files will do worse.
 
 | Also doubt a note of which no word is known | Missed, of 320 | Needless, of 503 |
 |---|---|---|
@@ -19,6 +19,6 @@
 
 The table is from before the rules for signs, footnotes and last days. Each further catch costs several needless questions, which teach clerks to give `--yes`. What is left needs the meaning of the words, so it is quoted in the review.
 
-**Cost.** A harmless sentence in a language that the reader does not know needs a yes. So do `spiff upsell`, `Final day push` and a `Trend` of `+` and `-`, which we wrote to provoke these rules.
+**Fix.** [Any column that is not read stops the file](../unread-columns.md), until a clerk says to ignore it.
 
-**Test.** `a_sign_a_month_or_a_sentence_counts_in_any_language` in `payroll-rules/tests/clerks/wordings.rs`. `a_wish_in_the_form_of_a_reason_needs_a_yes` is expected to fail.
+**Test.** `a_column_that_is_not_read_stops_the_file_whatever_it_says_and_is_quoted_once_ignored` in `payroll-rules/tests/clerks/columns.rs`.

@@ -45,6 +45,17 @@ pub fn recipient(text: &str) -> Result<Address> {
     Ok(address)
 }
 
+/// A recipient that no review looks at, and that is to get a firm's money.
+pub fn payee(text: &str) -> Result<Address> {
+    let Typed { address, has_checksum } = text.parse()?;
+    ensure!(
+        has_checksum,
+        "it has no checksum, so a wrong character in it would lose the money. Copy it from its owner's wallet, or \
+         compare each character and give it as {address}"
+    );
+    Ok(address)
+}
+
 /// A recipient, and whether a wrong character in it would have shown.
 #[derive(Clone, Copy)]
 pub struct Typed {

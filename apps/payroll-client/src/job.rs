@@ -163,9 +163,6 @@ pub(crate) const ITEMISED_INPUTS: usize = 9;
 pub(crate) trait Inputs {
     fn is_itemised(&self) -> bool;
 
-    /// What it takes from the treasury, beside any salary.
-    fn beyond_salary(&self) -> Cents;
-
     /// Each with its width, in the contract's order.
     fn inputs(&self) -> Result<Vec<(u64, u8)>, AmountError>;
 
@@ -175,13 +172,6 @@ pub(crate) trait Inputs {
 impl Inputs for Amounts {
     fn is_itemised(&self) -> bool {
         matches!(self, Self::Items(_))
-    }
-
-    fn beyond_salary(&self) -> Cents {
-        match self {
-            Self::Bonus(bonus) => *bonus,
-            Self::Items(items) => items.gross() + items.reimbursement,
-        }
     }
 
     fn inputs(&self) -> Result<Vec<(u64, u8)>, AmountError> {

@@ -71,6 +71,11 @@ impl Secret {
         key
     }
 
+    /// Stands for a text on the ledger, and allows no guess at it.
+    pub fn memo_key(self, text: &str) -> B256 {
+        self.mac(b"memo", text.as_bytes())
+    }
+
     /// The nonce follows from `seed` and the text, so that an approver gets the same bytes.
     pub fn seal(self, seed: B256, value: &impl Serialize) -> Result<Bytes, Error> {
         match excess_bytes(value) {

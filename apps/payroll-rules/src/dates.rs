@@ -7,8 +7,8 @@ use jiff::civil::Date;
 
 use crate::{
     Period,
+    matching::{self, has_any, has_letter, is_among},
     period::{month, named_month, small, words, year},
-    sheet::{has_any, is_subject, without_names},
 };
 
 /// In German, French, Spanish, Portuguese, Italian and Dutch, where they are not the beginning of the English.
@@ -30,6 +30,8 @@ const OTHER_MONTHS: [(&str, &str); 12] = [
 const ALSO_NAMES: &str = "jan mar march mars april avril abril may mai mayo mei maggio jun june juni juli julio august \
     augustus agosto janeiro sep dec";
 
+const MAX_CELL_BYTES: usize = 60;
+
 /// `01/02/2027` is another day on each side of the Atlantic, and `Jan-27` is a day or a month.
 #[derive(Clone, Copy, PartialEq)]
 enum Reading {
@@ -37,10 +39,20 @@ enum Reading {
     DayFirst,
 }
 
-/// Whether a cell names a day or a period.
+/// Whether a cell names a day or a period, and says nothing else.
 pub(crate) fn names_days(cell: &str) -> bool {
     let near = jiff::civil::date(2000, 1, 1);
-    [Reading::MonthFirst, Reading::DayFirst].into_iter().any(|reading| of_cell(cell, reading, near).is_some())
+    let is_part = |word: &str| {
+        !has_letter(word)
+            || matching::has_digit(word)
+            || is_month(word)
+            || is_among(word, "to of de week am pm")
+    };
+    cell.len() <= MAX_CELL_BYTES
+        && matching::words(cell).all(is_part)
+        && [Reading::MonthFirst, Reading::DayFirst]
+            .into_iter()
+            .any(|reading| of_cell(cell, reading, near).is_some())
 }
 
 /// From the first day that some cells name to the last, for each way of reading them. A year that is left out is
@@ -67,14 +79,10 @@ pub(crate) fn of_title(title: &str, near: Date) -> Vec<(Period, bool)> {
             .filter_map(read)
             .chain(coded.map(|it| (it, false))),
     );
-    if readings.is_empty() {
-        lone_months(&without_names(title), near).map(|it| (it, false)).collect()
-    } else {
-        readings
-    }
+    if readings.is_empty() { lone_months(title, near).map(|it| (it, false)).collect() } else { readings }
 }
 
-pub(crate) fn is_month(word: &str) -> bool {
+fn is_month(word: &str) -> bool {
     named_month(&in_english(word)).is_some()
 }
 
@@ -88,7 +96,7 @@ fn lone_months(title: &str, near: Date) -> impl Iterator<Item = Period> {
         let mut neighbours = [index.wrapping_sub(1), index + 1].into_iter().filter_map(|it| all.get(it));
         let is_month = all.len() == 1
             || !has_any(all[index], ALSO_NAMES)
-            || neighbours.any(|it| is_subject(it) || has_any(it, "for month period"));
+            || neighbours.any(|it| is_among(it, "for month period pay payroll bonus bonuses salaries"));
         Period::months(nearest_year(month, near), month, 1).filter(|_| is_month)
     })
 }
@@ -109,7 +117,10 @@ fn in_english(word: &str) -> String {
     let may_be_foreign = word.len() > 2 && !word.contains(|it: char| it.is_ascii_digit());
     OTHER_MONTHS
         .iter()
-        .find(|(_, names)| may_be_foreign && has_any(&word, names))
+        .find(|(_, names)| {
+            may_be_foreign
+                && names.split(' ').any(|it| it == word.trim_matches(|it: char| !it.is_alphabetic()))
+        })
         .map_or(word, |(it, _)| (*it).into())
 }
 

@@ -7,11 +7,13 @@
 mod cutoff;
 mod dates;
 mod history;
+mod matching;
 mod money;
 mod period;
 mod review;
 pub mod sheet;
 mod typos;
+mod waiting;
 mod withholding;
 
 pub use cutoff::{Cutoff, PaidBeyond};
@@ -19,10 +21,12 @@ pub use history::{ChosenPeriod, EarlierPeriod, choose_period, rivals};
 pub use money::{AMOUNT_LIMBS, AmountError, Cents, Micros, Rate};
 pub use period::{Period, PeriodError, PeriodName};
 pub use review::{
-    Employee, Finding, HireFacts, Line, Names, PayFacts, Review, Severity, Summary, Verdict, is_contract,
-    is_unusual_raise, review_dismissals, review_hire, review_pay, review_terms, review_unopened,
+    Employee, Finding, HireFacts, Line, Member, Names, PayFacts, Review, Severity, Summary, Verdict,
+    is_contract, is_unusual_raise, review_dismissals, review_hire, review_pay, review_terms, review_unopened,
+    second_wallets,
 };
 pub use typos::means;
+pub use waiting::WaitingTax;
 pub use withholding::{OldRun, retirement_by_runs, retirement_of};
 
 /// What addresses, hashes and bytes are in the pages' types.

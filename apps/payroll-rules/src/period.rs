@@ -65,6 +65,11 @@ impl Period {
         self.first <= other.last && other.first <= self.last
     }
 
+    /// Months have 28 to 31 days and their halves 13 to 16, so a half more or less is another kind of period.
+    pub(crate) fn are_alike(days: u32, other: u32) -> bool {
+        2 * days.max(other) <= 3 * days.min(other)
+    }
+
     /// Whether every day of `other` is one of these.
     pub fn contains(self, other: Self) -> bool {
         self.first <= other.first && other.last <= self.last

@@ -57,10 +57,10 @@ fn a_reimbursement_is_paid_once_whether_or_not_the_net_includes_it() {
 }
 
 #[test]
-fn without_a_net_hours_stay_unused_and_a_clerks_own_note_reaches_no_payslip() {
+fn without_a_net_hours_stay_unread_and_a_clerks_own_note_reaches_no_payslip() {
     let file = format!("address,bonus,note,hours\n{},1.00,on probation,160", Address::repeat_byte(1));
-    let Sheet { rows, unused, .. } = Layout::default().payments(file.as_bytes()).unwrap();
+    let Sheet { rows, unread, .. } = Layout::default().payments(file.as_bytes()).unwrap();
     assert_eq!((rows[0].value.amounts, rows[0].value.note.as_str()), (Amounts::Bonus(Cents(100)), ""));
-    assert_eq!(unused[1].numbers, [(2, "160".into())]);
+    assert_eq!(Vec::from_iter(unread.iter().map(|it| &it.name)), ["note", "hours"]);
     assert_eq!(read(Layout::payments, "bonus,Payslip Note", "1,Thanks").unwrap().note, "Thanks");
 }

@@ -53,41 +53,22 @@ const PLAIN: &str = "address,bonus\nANN,150";
 
 #[test]
 fn an_ordinary_file_is_clean_and_shows_what_it_will_do() {
-    let file = "File #,name,address,bonus,hired,email,desk\n17,Ann Lee,ANN,150,2020-03-01,a1@b.c,Room 4";
+    let file = "File #,name,address,bonus,email,location\n17,Ann Lee,ANN,150,a1@b.c,Room 4";
     let words = [
         "2027-02-01 to 2027-02-28",
         "tax year 2027",
         "$4,150.00",
         "$95,850.00 after",
-        "\"File #\", \"name\"",
+        "\"File #\", \"email\"",
     ];
     check(pay(file, &firm("2027-02", &["2027-01"])), Clean, &words);
 }
 
 #[test]
-fn numbers_in_an_unused_column_are_never_dropped_in_silence() {
-    for cell in
-        ["800", "$800", "-400.00", "(400)", "USD 800", "25/hr", "10%", "\"1.250,50 €\"", "37:30", "add $50"]
-    {
-        let file = format!("address,bonus,extra\nANN,0.00,{cell}");
-        check(pay(&file, &firm("2027-01", &[])), NeedsYes, &["\"extra\"", "line 2"]);
-    }
-    check(pay("address,bonus,extra\nANN,1,0.00", &firm("2027-01", &[])), Clean, &["\"extra\""]);
-    check(
-        pay("address,bonus,hours,rate\nANN,,,\nBOB,,160,25", &with(BOB, 0)),
-        Refused,
-        &["line 3", "\"160\""],
-    );
-    let hires = sheet::hires(format!("address,salary,federal\n{ANN},4000.00,10").as_bytes()).unwrap();
-    check(review_hire(&hires, &HireFacts::default()), NeedsYes, &["\"federal\""]);
-}
-
-#[test]
-fn a_date_in_an_unused_column_is_not_taken_for_money() {
-    let dates = ["01.03.2026", "1 Mar 2026", "1 March 2026", "\"Mar 1, 2026\""].map(|it| (it, Clean));
-    for (cell, verdict) in dates.into_iter().chain([("1.02.500", NeedsYes), ("1 200 USD", NeedsYes)]) {
-        check(pay(&format!("address,start,bonus\nANN,{cell},0"), &firm("2027-01", &[])), verdict, &[]);
-    }
+fn nobody_gets_nothing_while_an_ignored_column_has_their_pay() {
+    let layout = sheet::Layout { ignore: vec!["hours".into()], ..sheet::Layout::default() };
+    let sheet = layout.bonuses(format!("address,bonus,hours\n{ANN},,\n{BOB},,160").as_bytes()).unwrap();
+    check(review_pay(&sheet, &with(BOB, 0)), Refused, &["line 3", "would get $0.00", "\"160\""]);
 }
 
 #[test]
@@ -221,22 +202,6 @@ proptest! {
             prop_assert!(period.spellings().contains(&period.name()));
         }
     }
-}
-
-#[test]
-fn neither_a_header_that_ends_like_a_label_nor_a_way_of_writing_hides_money() {
-    let headers =
-        ["Commission this month", "13th month", "Tips per employee", "Hours to date"].map(|it| (it, "800"));
-    let cells =
-        ["CHF 800", "usd 800", "800+200", "1.2E+03", "800 (approved)", "40 x 25"].map(|it| ("extra", it));
-    for (header, cell) in headers.into_iter().chain(cells).chain([("commission", "about 800")]) {
-        check(
-            pay(&format!("address,bonus,{header}\nANN,0.00,{cell}"), &firm("2027-01", &[])),
-            NeedsYes,
-            &[cell],
-        );
-    }
-    assert!(sheet::bonuses(format!("address,bonus,dept\n{ANN},1,250").as_bytes()).is_err());
 }
 
 #[test]

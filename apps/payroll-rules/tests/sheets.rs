@@ -89,16 +89,6 @@ fn an_amount_that_a_comma_cuts_in_two_is_refused_although_the_cells_add_up() {
 }
 
 #[test]
-fn money_in_an_unused_column_is_noted_however_it_is_written() {
-    for (header, cell) in
-        [("tip", "€300"), ("tip", "(300.00)"), ("tip", "300 USD"), ("time", "160:00"), ("", "8.5")]
-    {
-        let file = format!("address,bonus,{header}\n{},,{cell}", Address::repeat_byte(1));
-        assert_eq!(bonuses(file.as_bytes()).unwrap().unused[0].numbers, [(2, cell.into())]);
-    }
-}
-
-#[test]
 fn unicode_text_from_a_spreadsheet_is_read_in_either_byte_order() {
     let text = format!("\u{feff}Name\tAddress\tBonus\r\n李\t{}\t\"1,250\"\r\n", Address::with_last_byte(1));
     for order in [u16::to_le_bytes, u16::to_be_bytes] {

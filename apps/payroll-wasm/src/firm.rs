@@ -10,7 +10,7 @@ use veilpay_payroll_client::{
     Due, Error, Firm, Host, HostError, Message, PayPeriod, Taxes, Totals, Unpaid, abi::Contract,
     earlier_reader_secret, exposes_earlier_reader, has_secret, reader_secret,
 };
-use veilpay_payroll_rules::{Hex, Micros, Rate, is_contract};
+use veilpay_payroll_rules::{Hex, Micros, Rate, WaitingTax, is_contract};
 use wasm_bindgen::prelude::*;
 
 use crate::{Json, host::Page, json};
@@ -24,6 +24,7 @@ pub(crate) enum Request {
     Due(()),
     /// What was sent to the firm, and is not in its treasury yet: a public sum, and a count of secret ones.
     Arrived(#[ts(as = "Hex")] Address),
+    WaitingTaxes(()),
     EmployersPurse(()),
     /// Whether a token has anything for a key.
     Holds(#[ts(as = "Hex")] Address, #[ts(as = "Hex")] Address),
@@ -51,6 +52,7 @@ pub(crate) enum Answer {
     Runs(Vec<Run>),
     Due(Due),
     Arrived((Micros, usize)),
+    WaitingTaxes(Vec<WaitingTax>),
     EmployersPurse(#[ts(as = "Hex")] Address),
     Holds(bool),
     Unpaid(Unpaid),
@@ -151,6 +153,7 @@ pub async fn as_anyone(page: Page, firm: String, request: String) -> Json {
         }
         Request::Due(()) => Answer::Due(firm.due().await?),
         Request::Arrived(token) => Answer::Arrived(firm.credits_of(token, firm.address()).await?),
+        Request::WaitingTaxes(()) => Answer::WaitingTaxes(firm.waiting_taxes().await?),
         Request::EmployersPurse(()) => Answer::EmployersPurse(firm.employers_purse().await?),
         Request::Holds(token, key) => Answer::Holds(firm.holds(token, key).await?),
         Request::Unpaid(period) => Answer::Unpaid(firm.staff_without(&period).await?),

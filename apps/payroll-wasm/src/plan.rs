@@ -7,7 +7,7 @@ use ts_rs::TS;
 use veilpay_payroll_client::{Employer, Error, Firm, Job, PayPeriod, Payday, Work};
 use veilpay_payroll_rules::{
     Hex, Review,
-    sheet::{Layout, Problem},
+    sheet::{Column, Layout, Problem, Sheet},
 };
 use wasm_bindgen::prelude::*;
 
@@ -34,6 +34,34 @@ pub(crate) struct Plan {
     #[ts(as = "Vec<Hex>")]
     paid_before: Vec<Address>,
     problems: Vec<Problem>,
+    /// Each can be ignored, or is.
+    unread: Vec<Column>,
+    /// For [`remember`].
+    choices: Choices,
+}
+
+/// What the firm is to remember if the job is sent.
+#[derive(Default, Serialize, Deserialize, TS)]
+pub(crate) struct Choices {
+    columns: Vec<String>,
+    reference: Option<String>,
+}
+
+/// See [`Employer::remember`].
+#[wasm_bindgen]
+pub async fn remember(page: Page, firm: String, choices: String) -> Json {
+    let Choices { columns, reference } = from_str(&choices)?;
+    json(
+        Employer::new(Firm::open(page, firm.parse()?).await?)
+            .remember(&columns, reference.as_deref())
+            .await?,
+    )
+}
+
+/// See [`Employer::unignore`].
+#[wasm_bindgen]
+pub async fn unignore(page: Page, firm: String, header: String) -> Json {
+    json(Employer::new(Firm::open(page, firm.parse()?).await?).unignore(&header).await?)
 }
 
 /// Makes a job of a file, with its review.
@@ -45,11 +73,11 @@ pub async fn plan(page: Page, firm: String, purpose: String, file: Vec<u8>, layo
         Purpose::Terms(()) => terms(&employer, &layout, &file).await,
         Purpose::Hire { takes_back } => hire(&employer, takes_back, &layout, &file).await,
         Purpose::Dismiss(()) => dismiss(&employer, &layout, &file).await,
-        Purpose::Pay { period, off_cycle } => {
-            let off_cycle = (!off_cycle.is_empty()).then(|| off_cycle.parse()).transpose().map_err(|_| {
+        Purpose::Pay { period, off_cycle: reference } => {
+            let off_cycle = (!reference.is_empty()).then(|| reference.parse()).transpose().map_err(|_| {
                 JsError::new("a reference has up to 32 letters, digits and hyphens, such as winter-bonus")
             })?;
-            pay(&employer, PayPeriod { dates: period.parse()?, off_cycle }, &layout, &file).await
+            pay(&employer, PayPeriod { dates: period.parse()?, off_cycle }, &reference, &layout, &file).await
         }
     };
     match planned {
@@ -60,14 +88,23 @@ pub async fn plan(page: Page, firm: String, purpose: String, file: Vec<u8>, layo
 
 type Planned = Result<Plan, Error>;
 
-async fn pay(employer: &Employer<Page>, period: PayPeriod, layout: &Layout, file: &[u8]) -> Planned {
+async fn pay(
+    employer: &Employer<Page>,
+    period: PayPeriod,
+    reference: &str,
+    layout: &Layout,
+    file: &[u8],
+) -> Planned {
     let sheet = layout.payments(file)?;
-    let review = employer.review_pay(period, &sheet).await?;
-    let mut payday = Payday { period, label: 0, is_held: true, rows: sheet.rows };
+    let mut review = employer.review_pay(period, &sheet).await?;
+    review.add(employer.other_spelling(reference).await?);
+    let mut payday = Payday { period, label: 0, is_held: true, rows: sheet.rows.clone() };
     let paid_before = employer.paid_before(&payday).await?;
     // A file that pays nobody is a repeat, and no wish to stop a release.
     payday.is_held = paid_before.len() < payday.rows.len();
-    Ok(Plan { paid_before, ..planned(employer, Job::Pay(payday), review).await? })
+    let mut plan = planned(employer, Job::Pay(payday), review, sheet).await?;
+    plan.choices.reference = period.off_cycle.map(|_| reference.into());
+    Ok(Plan { paid_before, ..plan })
 }
 
 async fn hire(employer: &Employer<Page>, takes_back: bool, layout: &Layout, file: &[u8]) -> Planned {
@@ -75,21 +112,28 @@ async fn hire(employer: &Employer<Page>, takes_back: bool, layout: &Layout, file
     let job = Job::Hire { rows: sheet.rows.clone(), takes_back };
     employer.check(&job).await?;
     let review = employer.review_hire(&sheet).await?;
-    planned(employer, job, review).await
+    planned(employer, job, review, sheet).await
 }
 
 async fn terms(employer: &Employer<Page>, layout: &Layout, file: &[u8]) -> Planned {
     let sheet = employer.without_leavers(layout.new_terms(file)?).await?;
     let review = employer.review_terms(&sheet).await?;
-    planned(employer, Job::SetTerms(sheet.rows), review).await
+    planned(employer, Job::SetTerms(sheet.rows.clone()), review, sheet).await
 }
 
 async fn dismiss(employer: &Employer<Page>, layout: &Layout, file: &[u8]) -> Planned {
     let sheet = layout.leavers(file)?;
     let review = employer.review_dismissals(&sheet).await?;
-    planned(employer, Job::Dismiss(sheet.rows.iter().map(|row| row.worker).collect()), review).await
+    planned(employer, Job::Dismiss(sheet.rows.iter().map(|row| row.worker).collect()), review, sheet).await
 }
 
-async fn planned(employer: &Employer<Page>, job: Job, review: Review) -> Planned {
-    Ok(Plan { review: Some(review), work: employer.work(&job).await?, job: Some(job), ..Plan::default() })
+async fn planned<T>(employer: &Employer<Page>, job: Job, review: Review, sheet: Sheet<T>) -> Planned {
+    Ok(Plan {
+        review: Some(review),
+        work: employer.work(&job).await?,
+        job: Some(job),
+        choices: Choices { columns: sheet.ignored_keys(), reference: None },
+        unread: employer.recall(sheet).await?.unread,
+        ..Plan::default()
+    })
 }

@@ -29,6 +29,11 @@ payees: Array<Hex>, };
 export type Cents = string;
 
 /**
+ * What the firm is to remember if the job is sent.
+ */
+export type Choices = { columns: Array<string>, reference: string | null, };
+
+/**
  * The period that a run is to pay for.
  */
 export type ChosenPeriod = {
@@ -159,6 +164,11 @@ export type Headroom = { dollars: Micros, version: number, };
 export type Hex = `0x${string}`;
 
 /**
+ * Who has said to ignore a column.
+ */
+export type IgnoredBy = "clerk" | "firm";
+
+/**
  * The lines of an itemised payment. Its gross is the sum of the first seven.
  */
 export type Items = {
@@ -278,7 +288,11 @@ export type Layout = {
  */
 columns: { [key in Field]?: string },
 /**
- * Needed if several sheets of a workbook list workers.
+ * The headers or places of columns that count for nothing. A file need not have them.
+ */
+ignore: Array<string>,
+/**
+ * Needed if several sheets of a workbook list workers. It also says that the others count for nothing.
  */
 sheet: string | null,
 /**
@@ -507,7 +521,15 @@ version: number,
 /**
  * Those of a pay file who get nothing now.
  */
-paid_before: Array<Hex>, problems: Array<Problem>, };
+paid_before: Array<Hex>, problems: Array<Problem>,
+/**
+ * Each can be ignored, or is.
+ */
+unread: Array<UnreadColumn>,
+/**
+ * For [`remember`].
+ */
+choices: Choices, };
 
 export type Posting = { run: number, block: number, is_reversal: boolean, is_taken_back: boolean,
 /**
@@ -540,9 +562,9 @@ countersignature: Hex, continues?: Array<number>, sealed: Hex, };
 /**
  * Each has the name of its request.
  */
-export type PublicAnswer = { "summary": Summary } | { "runs": Array<Run> } | { "due": Due } | { "arrived": [Micros, number] } | { "employers_purse": Hex } | { "holds": boolean } | { "unpaid": Unpaid } | { "keys": Keys | null } | { "mistyped": Hex | null } | { "granted": Array<[number, number]> } | { "audit": Totals } | { "taxes": Taxes } | { "since_grant": [number | null, boolean] } | { "early_year": string | null };
+export type PublicAnswer = { "summary": Summary } | { "runs": Array<Run> } | { "due": Due } | { "arrived": [Micros, number] } | { "waiting_taxes": Array<WaitingTax> } | { "employers_purse": Hex } | { "holds": boolean } | { "unpaid": Unpaid } | { "keys": Keys | null } | { "mistyped": Hex | null } | { "granted": Array<[number, number]> } | { "audit": Totals } | { "taxes": Taxes } | { "since_grant": [number | null, boolean] } | { "early_year": string | null };
 
-export type PublicRequest = { "summary": null } | { "runs": null } | { "due": null } | { "arrived": Hex } | { "employers_purse": null } | { "holds": [Hex, Hex] } | { "unpaid": PayPeriod } | { "keys": Hex } | { "mistyped": Hex } | { "granted": null } | { "audit": number } | { "taxes": [Hex, number] } | { "since_grant": [Hex, number, number] } | { "early_year": number };
+export type PublicRequest = { "summary": null } | { "runs": null } | { "due": null } | { "arrived": Hex } | { "waiting_taxes": null } | { "employers_purse": null } | { "holds": [Hex, Hex] } | { "unpaid": PayPeriod } | { "keys": Hex } | { "mistyped": Hex } | { "granted": null } | { "audit": number } | { "taxes": [Hex, number] } | { "since_grant": [Hex, number, number] } | { "early_year": number };
 
 export type Purpose = { "hire": { takes_back: boolean, } } | { "terms": null } | { "dismiss": null } | { "pay": { period: string, off_cycle: string, } };
 
@@ -567,7 +589,15 @@ export type Review = { verdict: Verdict, summary: ReviewSummary, findings: Array
 /**
  * What would be sent. Workers who are already hired or paid do not count.
  */
-export type ReviewSummary = { "kind": "pay", period: ChosenPeriod | null, year: number, workers: number, salaries: Cents, bonuses: Cents, total: Cents, treasury: Micros, } | { "kind": "unopened", period: ChosenPeriod | null, year: number, workers: number, bonuses: Cents, } | { "kind": "raises", workers: number, before: Cents, after: Cents, } | { "kind": "dismiss", workers: number, staff: number, } | { "kind": "hire", workers: number, salaries: Cents, limits: Cents, };
+export type ReviewSummary = { "kind": "pay", period: ChosenPeriod | null, year: number, workers: number, salaries: Cents,
+/**
+ * Of itemised pay, only what its lines call a bonus.
+ */
+bonuses: Cents,
+/**
+ * The rest of itemised pay, with its reimbursements.
+ */
+itemised: Cents, total: Cents, treasury: Micros, } | { "kind": "unopened", period: ChosenPeriod | null, year: number, workers: number, bonuses: Cents, } | { "kind": "raises", workers: number, before: Cents, after: Cents, } | { "kind": "dismiss", workers: number, staff: number, } | { "kind": "hire", workers: number, salaries: Cents, limits: Cents, };
 
 /**
  * One worker's line in a file.
@@ -709,6 +739,23 @@ missed: Array<Hex>,
 hired_since: Array<Hex>, };
 
 /**
+ * A column with content that was not read.
+ */
+export type UnreadColumn = {
+/**
+ * Its header, or its place if that is empty, such as `#5`.
+ */
+name: string,
+/**
+ * From 1.
+ */
+place: number,
+/**
+ * Who has said to ignore it, if anybody.
+ */
+ignored_by: IgnoredBy | null, };
+
+/**
  * Whether a file may be sent.
  */
 export type Verdict = "clean" | "needs_yes" | "refused";
@@ -721,6 +768,23 @@ export type Waiting = {
  * Its recipient.
  */
 to: Hex, key: Hex, amount: Hex, };
+
+/**
+ * A withholding waits while its payee could work out one worker's pay from it.
+ */
+export type WaitingTax = {
+/**
+ * Such as `state tax`.
+ */
+line: string,
+/**
+ * Who is to get it.
+ */
+payee: Hex,
+/**
+ * From this day on, in UTC, the payee can fetch the oldest of what waits for it.
+ */
+until: string, };
 
 /**
  * It happens once for each reference.

@@ -58,3 +58,29 @@ test('hires, terms, dismissals and off-cycle pay are held against the staff', as
   await see(card(page, 'Pay run'), 'Net pay and reimbursements in the file')
   await expectStop('Pay run', 'gets $45,100.00')
 })
+
+test('an unread column stops a file until it is ignored, and the firm remembers that', async () => {
+  const [boss, ann] = [somebody(), somebody()]
+  await giveGas(boss)
+  const { page } = await pageOf(boss)
+  await createFirm(page)
+  await turnTo(page, 'Staff')
+  const hire = card(page, 'Hire')
+  const box = hire.getByLabel('Ignore the column “Desk”')
+  const approve = hire.getByRole('button', { name: /^Approve/ })
+  const file = (address: string) => ['address,salary,Desk', `${address},4000,By the window`]
+
+  await drop(page, 'Hire', file(ann.address))
+  await see(hire, 'These columns are not read')
+  expect(await approve.isDisabled()).toBe(true)
+  await box.click()
+  await see(hire, 'Ignored, as a clerk has said')
+  await send(page, 'Hire')
+  expect(await outcomeOf(hire)).toContain('is hired')
+
+  await drop(page, 'Hire', file(somebody().address))
+  await see(hire, '"By the window" under "Desk"')
+  expect(await approve.isDisabled()).toBe(false)
+  await box.click()
+  await see(hire, 'These columns are not read')
+})

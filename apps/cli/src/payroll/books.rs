@@ -27,7 +27,7 @@ pub async fn totals(firm: &Firm<Native>, at: &AtFirm, which: &Selection, output:
         Found::BeforeMove(run) => {
             return first_release::totals(&run.firm, &at.party, run.number, output).await;
         }
-        found => found.here("totals")?,
+        found => found.here("totals")?.only(which.run),
     };
     let host = at.party.host().await?;
     let employer =
@@ -55,7 +55,9 @@ pub async fn totals(firm: &Firm<Native>, at: &AtFirm, which: &Selection, output:
     // Totals take long to open, and more of the period may have landed since. The runs are read last, so they show it.
     let unpaid = firm.unpaid(&found.period).await?;
     let mut now = firm.runs().await?;
-    now.retain(|(_, run)| PayPeriod::of(run).is_same(&found.period));
+    now.retain(|it| {
+        PayPeriod::of(&it.1).is_same(&found.period) && which.run.is_none_or(|run| run == label(it))
+    });
     let is_unseen = |(number, run): &(u32, Run)| {
         found.runs.iter().all(|(it, seen)| it != number || seen.books != run.books)
     };
@@ -74,6 +76,7 @@ pub async fn totals(firm: &Firm<Native>, at: &AtFirm, which: &Selection, output:
         treasury: books[books.len() - 1].treasury,
         treasury_now,
         treasury_lacks_a_correction: books[books.len() - 1].treasury_lacks_a_correction,
+        waiting: firm.waiting_taxes().await?,
     })
 }
 
@@ -124,11 +127,13 @@ impl Office<'_> {
     }
 
     pub async fn register(&self, which: &Selection) -> Result<()> {
-        let period = which.find(self.firm(), &self.at.party, None).await?.here("register")?.period;
+        let found = which.find(self.firm(), &self.at.party, None).await?.here("register")?.only(which.run);
+        let (period, numbers) = (found.period, found.numbers());
         let funded = self.summary.fundedRuns.to();
         self.output.progress(format!("The register for {period}"));
         let mut table = Table::of_workers(shown(Lines::default()).map(|(name, _)| name).chain(["status"]));
-        for it in self.employer.register(&period).await? {
+        let lines = self.employer.register(&period).await?.into_iter();
+        for it in lines.filter(|it| which.run.is_none() || numbers.contains(&it.run)) {
             let status = json!(if it.run > funded { "due" } else { "paid" });
             table.push(&it.name, it.worker, shown(it.lines).map(|(_, amount)| json!(amount)).chain([status]));
         }

@@ -25,7 +25,11 @@ pub struct FileArgs {
     /// Read a field from another column, such as address=Receiver or 'bonus=#3'. May be repeated
     #[arg(long = "column", value_name = "FIELD=HEADER", value_parser = parse_column)]
     columns: Vec<(Field, String)>,
-    /// The sheet of a workbook, if several list workers
+    /// Let a column that is not read count for nothing, by its header or as '#5'. The firm remembers a header for
+    /// this kind of file. May be repeated
+    #[arg(long, value_name = "HEADER")]
+    ignore: Vec<String>,
+    /// The sheet of a workbook. The others count for nothing
     #[arg(long, value_name = "NAME")]
     sheet: Option<String>,
     /// The encoding of a CSV file that is not in UTF-8, such as windows-1252
@@ -65,6 +69,7 @@ impl FileArgs {
             .map_err(|error| Exit::BadInput.because(format!("cannot read {name}: {error}")))?;
         let layout = Layout {
             columns: self.columns.iter().cloned().collect(),
+            ignore: self.ignore.clone(),
             sheet: self.sheet.clone(),
             encoding: self.encoding.clone(),
             add_up: self.add_up,

@@ -102,7 +102,11 @@ async fn run_at(firm: Firm<Native>, command: &Command, at: &party::AtFirm, outpu
         Command::Show { .. } => output.result(&Summary::of(&firm).await?),
         Command::Totals { which, .. } => books::totals(&firm, at, which, output).await,
         Command::Taxes { worker, year, .. } => outsiders::taxes(&firm, at, *worker, year.year, output).await,
-        Command::Treasury { .. } => office().await?.treasury().await,
+        Command::Treasury { .. } => {
+            let office = office().await?;
+            office.warn_of_waiting_taxes().await;
+            office.treasury().await
+        }
         Command::Debt { worker, .. } => office().await?.debt(*worker).await,
         Command::Fund { amount, restart, reference, .. } => {
             office().await?.deposit(*amount, *restart, &reference.reference).await
@@ -112,7 +116,10 @@ async fn run_at(firm: Firm<Native>, command: &Command, at: &party::AtFirm, outpu
         }
         Command::Pay { file, period, off_cycle, run, hold, old, review, quota, .. } => {
             let period = periods::to_pay(&firm, period.as_deref(), off_cycle, *run, old.rest_of).await?;
-            office().await?.pay(file, period, run.unwrap_or(0), *hold, review, quota).await
+            office()
+                .await?
+                .pay(file, (period, off_cycle.off_cycle.as_deref()), run.unwrap_or(0), *hold, review, quota)
+                .await
         }
         Command::Change(change) => change_at(&office().await?, change).await,
         Command::New(NewCommand::Consent { next, .. }) => officers::consent(firm, at, next, output).await,
@@ -138,6 +145,7 @@ async fn run_at(firm: Firm<Native>, command: &Command, at: &party::AtFirm, outpu
         Command::New(NewCommand::DismissFile { file, review, .. }) => {
             office().await?.dismiss_file(file, review).await
         }
+        Command::New(NewCommand::Unignore { header, .. }) => office().await?.unignore(header).await,
         Command::New(NewCommand::Name { name, .. }) => office().await?.rename(name).await,
         &Command::New(NewCommand::CorrectMove { paid_until, deficit, yes, .. }) => match paid_until {
             Some(day) => office().await?.correct_day_of_move(day, yes).await,

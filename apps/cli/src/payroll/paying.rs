@@ -27,7 +27,7 @@ impl Office<'_> {
     pub async fn pay(
         &self,
         file: &FileArgs,
-        period: PayPeriod,
+        (period, reference): (PayPeriod, Option<&str>),
         label: u32,
         hold: bool,
         review: &ReviewArgs,
@@ -51,8 +51,11 @@ impl Office<'_> {
                     None => advise(it, NOT_PAID, Exit::Refused),
                 })?;
             }
-            if review.dry_run || work.is_some() || sheet.states_salaries() {
+            let spelling = self.employer.other_spelling(reference.unwrap_or_default()).await?;
+            let has_doubts = sheet.states_salaries() || !sheet.unread.is_empty() || spelling.is_some();
+            if review.dry_run || work.is_some() || has_doubts {
                 let mut found = self.employer.review_pay(period, &sheet).await?;
+                found.add(spelling);
                 if self.warn_of_deposits().await? {
                     found.findings.retain(|it| !matches!(it, Finding::TreasuryShort { .. }));
                 }
@@ -69,6 +72,9 @@ impl Office<'_> {
         if let Some(total) = to_cover {
             self.require_funds(total).await?;
         }
+        if !self.is_approver() {
+            self.remember(&sheet, reference).await?;
+        }
         let Some(sent) = self.apply(&Job::Pay(payday.clone())).await? else { return Ok(()) };
         if !hold {
             self.output.progress(PROVING);
@@ -82,7 +88,16 @@ impl Office<'_> {
                 "`veilpay payroll register` lists them, `reverse` takes one back, and `release` pays them.",
             );
         }
+        self.warn_of_waiting_taxes().await;
         Ok(())
+    }
+
+    /// It never fails, since the money may have moved already.
+    pub async fn warn_of_waiting_taxes(&self) {
+        match self.firm().waiting_taxes().await {
+            Ok(all) => all.into_iter().for_each(|it| self.output.warn(it)),
+            Err(error) => self.output.warn(format!("could not find out whether any tax waits: {error}")),
+        }
     }
 
     pub async fn release(&self) -> Result<()> {
@@ -90,6 +105,7 @@ impl Office<'_> {
         let due = self.firm().due().await?;
         self.output.progress(PROVING);
         self.employer.release(&due).await.map_err(unreleased)?;
+        self.warn_of_waiting_taxes().await;
         let periods: Vec<_> = due.periods().iter().map(PayPeriod::to_string).collect();
         let paid = match periods.is_empty() {
             true => "No payment was due.".into(),

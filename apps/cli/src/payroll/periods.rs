@@ -1,5 +1,7 @@
 //! Which payday a command means.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use clap::Args;
 use veilpay_payroll::{Native, Period, PeriodName};
@@ -13,8 +15,13 @@ use crate::exit::Exit;
 pub struct OffCycleArg {
     /// The reference of pay beside the ordinary, such as spot-bonus-7. It is public, includes no salary, and reaches
     /// each worker once
-    #[arg(long, value_name = "REFERENCE")]
-    pub off_cycle: Option<PeriodName>,
+    #[arg(long, value_name = "REFERENCE", value_parser = reference)]
+    pub off_cycle: Option<String>,
+}
+
+/// It is kept as it was typed, since the ledger's name for it has no capitals.
+fn reference(text: &str) -> Result<String, &'static str> {
+    text.parse::<PeriodName>().map(|_| text.into())
 }
 
 /// A payday that has begun.
@@ -63,6 +70,12 @@ impl Runs {
         self.runs.iter().map(|(number, _)| *number).collect()
     }
 
+    /// Just those with this label, if one is given, so that the sums of all runs count each payment once.
+    pub fn only(mut self, wanted: Option<u32>) -> Self {
+        self.runs.retain(|run| wanted.is_none_or(|it| it == label(run)));
+        self
+    }
+
     /// A worker's payments in them, oldest first, each with whether it was reversed. If a run with the label `only` has
     /// any, it gives just those.
     pub async fn payments_to(
@@ -102,10 +115,12 @@ impl Selection {
 
     /// With a worker, only those runs from before a move count that paid it.
     pub async fn find(&self, firm: &Firm<Native>, party: &Party, worker: Option<Address>) -> Result<Found> {
-        let Some(here) = self.among(firm.runs().await?)? else {
-            return Ok(earlier::run(firm, party, self, worker)
-                .await?
-                .map_or(Found::Nowhere, Found::BeforeMove));
+        let runs = firm.runs().await?;
+        let Some(here) = self.among(runs.clone())? else {
+            return match earlier::run(firm, party, self, worker).await? {
+                Some(run) => Ok(Found::BeforeMove(run)),
+                None => self.refuse_other_days(&runs).map(|()| Found::Nowhere),
+            };
         };
         match self.run {
             // Release 0.2.0 began the numbers anew at a move.
@@ -116,6 +131,23 @@ impl Selection {
             ))),
             _ => Ok(Found::Here(here)),
         }
+    }
+
+    /// A period names one payday. Days that hold others, such as a quarter, are not days in which nobody was paid.
+    fn refuse_other_days(&self, runs: &[(u32, Run)]) -> Result<()> {
+        let Some(days) = self.ordinary_days() else { return Ok(()) };
+        let periods = runs.iter().map(|(_, run)| PayPeriod::of(run)).filter(|it| it.dates.overlaps(days));
+        let options = BTreeSet::from_iter(periods.map(|PayPeriod { dates, off_cycle }| match off_cycle {
+            Some(reference) => format!("--off-cycle {reference}"),
+            None => format!("--period {}..{}", dates.first, dates.last),
+        }));
+        if options.is_empty() {
+            return Ok(());
+        }
+        Err(Exit::BadInput.because(format!(
+            "no payday is for just {days}, and paydays are not added up. These have some of those days:\n  {}",
+            Vec::from_iter(options).join("\n  ")
+        )))
     }
 
     fn among(&self, mut runs: Vec<(u32, Run)>) -> Result<Option<Runs>> {
@@ -156,11 +188,12 @@ fn period_labelled(runs: &[(u32, Run)], wanted: u32) -> Result<Option<PayPeriod>
 pub async fn to_pay(
     firm: &Firm<Native>,
     typed: Option<&str>,
-    &OffCycleArg { off_cycle }: &OffCycleArg,
+    OffCycleArg { off_cycle }: &OffCycleArg,
     run: Option<u32>,
     rest_of: Option<u32>,
 ) -> Result<PayPeriod> {
     let refuse = |reason: String| Exit::BadInput.because(format!("nothing was sent: {reason}"));
+    let off_cycle = off_cycle.as_deref().and_then(|it| it.parse().ok());
     let dates =
         typed.map(str::parse::<Period>).transpose().map_err(|error| refuse(format!("the period {error}")))?;
     let mut runs = if run.or(rest_of).is_some() { firm.runs().await? } else { Vec::new() };

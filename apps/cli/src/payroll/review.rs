@@ -4,8 +4,9 @@ use std::io::{IsTerminal, stderr, stdin};
 
 use anyhow::Result;
 use clap::Args;
-use veilpay_payroll::{Cents, Review, Verdict};
+use veilpay_payroll_rules::{Cents, Finding, Review, Verdict};
 
+use super::table::plain;
 use crate::{exit::Exit, output::Output};
 
 #[derive(Args)]
@@ -15,9 +16,17 @@ pub struct ReviewArgs {
     pub dry_run: bool,
     // Off by default. Gain: a script can send a file that a person would be asked about. Not measured. Why off: each
     // doubt has paid somebody a wrong amount. Turn on: after reading the review. See journal/reviewing-a-run.md.
-    /// Accept what the review marks "Check". What it marks "Wrong" is still refused
+    /// Accept all that the review marks "Check". What it marks "Wrong" is still refused
     #[arg(long, short)]
     pub yes: bool,
+    /// Accept one kind of Check, such as staff-left-out. A command that stops names its kinds. May be repeated
+    #[arg(long, value_name = "KIND", value_parser = parse_kind, value_delimiter = ',')]
+    accept: Vec<&'static str>,
+}
+
+pub fn parse_kind(text: &str) -> Result<&'static str, &'static str> {
+    let kind = Finding::KINDS.iter().find(|it| **it == text.replace('-', "_"));
+    kind.copied().ok_or("that is no kind of Check. A command that stops names those that it has")
 }
 
 impl ReviewArgs {
@@ -25,15 +34,18 @@ impl ReviewArgs {
     pub fn settle(&self, review: &Review, output: Output) -> Result<()> {
         let verdict = review.verdict();
         let can_ask = !self.dry_run && !output.is_json() && stdin().is_terminal() && stderr().is_terminal();
+        let open =
+            Vec::from_iter(review.checks().into_iter().filter(|it| !self.yes && !self.accept.contains(it)));
         let refusal = match verdict {
-            Verdict::Refused => Some("nothing was sent, because of what the review marks \"Wrong\""),
-            Verdict::NeedsYes if !self.yes && can_ask => return ask(review),
-            Verdict::NeedsYes if !self.yes => {
-                Some("nothing was sent. If all that the review marks \"Check\" is meant, give --yes")
-            }
-            Verdict::NeedsYes | Verdict::Clean => None,
+            Verdict::Refused => Some(refusal(review)),
+            _ if open.is_empty() => None,
+            _ if can_ask => return ask(review),
+            _ => Some(format!(
+                "nothing was sent. If all that the review marks \"Check\" is meant, give --accept {}, or --yes",
+                open.join(",").replace('_', "-")
+            )),
         };
-        match refusal {
+        match &refusal {
             _ if self.dry_run => output.result(review)?,
             Some(reason) => return Err(Exit::BadInput.because(format!("{reason}\n{review}"))),
             None if verdict == Verdict::Clean => output.progress(review),
@@ -41,6 +53,21 @@ impl ReviewArgs {
         }
         refusal.map_or(Ok(()), |reason| Err(Exit::BadInput.because(reason)))
     }
+}
+
+fn refusal(review: &Review) -> String {
+    let advice = review.findings.iter().find_map(|it| match it {
+        Finding::UnreadColumns { columns, .. } => {
+            let options =
+                columns.iter().map(|it| format!(" --ignore '{}'", plain(it).replace('\'', "'\\''")));
+            Some(format!(
+                ". For a column that is not read, give --column FIELD=HEADER, or{}",
+                String::from_iter(options)
+            ))
+        }
+        _ => None,
+    });
+    format!("nothing was sent, because of what the review marks \"Wrong\"{}", advice.unwrap_or_default())
 }
 
 fn ask(review: &Review) -> Result<()> {

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use veilpay_payroll::{
     Cents, Error as HostError, Outcome,
-    sheet::{Layout, Row},
+    sheet::{Layout, Row, Sheet},
 };
 use veilpay_payroll_client::{Error, Job, NewTerms, abi::Contract};
 use veilpay_payroll_rules::is_unusual_raise;
@@ -37,6 +37,7 @@ impl Office<'_> {
                 return Ok(());
             }
             review.settle(&found, self.output)?;
+            self.remember(&sheet, None).await?;
         }
         if quota.check_quota {
             return Ok(());
@@ -53,6 +54,7 @@ impl Office<'_> {
         if !self.is_approver() {
             self.begin_review().await?;
             review.settle(&self.employer.review_terms(&sheet).await?, self.output)?;
+            self.remember(&sheet, None).await?;
         }
         self.change(&job, format!("The {} workers of the file now have its terms.", sheet.rows.len())).await
     }
@@ -92,6 +94,7 @@ impl Office<'_> {
         if !self.is_approver() {
             self.begin_review().await?;
             review.settle(&self.employer.review_dismissals(&sheet).await?, self.output)?;
+            self.remember(&sheet, None).await?;
         }
         if self.apply(&Job::Dismiss(workers)).await?.is_none() {
             return Ok(());
@@ -100,6 +103,22 @@ impl Office<'_> {
             "The {count} workers of the file are dismissed. Any advances that they owe are charged to the treasury, \
              and `veilpay payroll debt` shows them."
         )))
+    }
+
+    /// For a file whose review has passed.
+    pub async fn remember<T>(&self, sheet: &Sheet<T>, reference: Option<&str>) -> Result<()> {
+        if !self.host.only_reads() {
+            self.employer.remember(&sheet.ignored_keys(), reference).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn unignore(&self, header: &str) -> Result<()> {
+        self.host.wait_for_earlier().await?;
+        self.output.result(&Done::new(match self.employer.unignore(header).await? {
+            true => format!("The firm no longer ignores the column {header:?}."),
+            false => format!("The firm does not ignore the column {header:?}, and nothing was sent."),
+        }))
     }
 
     pub async fn close_debt(&self, worker: Address) -> Result<()> {

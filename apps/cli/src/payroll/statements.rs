@@ -6,6 +6,7 @@ use anyhow::Result;
 use serde::{Serialize, Serializer};
 use veilpay_payroll::{DUE, Micros, Native, Rate, write_row};
 use veilpay_payroll_client::{Firm, Lines, Names, PayPeriod, abi::Contract};
+use veilpay_payroll_rules::WaitingTax;
 use veilpay_protocol::Address;
 
 use super::{periods::label, table::plain};
@@ -97,6 +98,9 @@ pub struct Totals {
     pub treasury_now: Option<Micros>,
     #[serde(skip_serializing_if = "Not::not")]
     pub treasury_lacks_a_correction: bool,
+    /// Of any run.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub waiting: Vec<WaitingTax>,
 }
 
 impl Totals {
@@ -115,6 +119,7 @@ impl Totals {
             treasury: books.treasury,
             treasury_now: None,
             treasury_lacks_a_correction: books.treasury_lacks_a_correction,
+            waiting: Vec::new(),
         }
     }
 }
@@ -143,6 +148,8 @@ pub struct Summary {
     token: Option<Address>,
     /// Of the four withholdings, the garnishments and the other deductions.
     payees: Option<[Address; 6]>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    waiting: Vec<WaitingTax>,
 }
 
 impl Summary {
@@ -177,6 +184,7 @@ impl Summary {
             },
             has_payments_due: !due.runs.is_empty(),
             withdrawing_to: due.withdrawal.map(|it| it.to),
+            waiting: firm.waiting_taxes().await?,
         })
     }
 }
@@ -283,6 +291,7 @@ impl fmt::Display for Totals {
         if self.is_due {
             writeln!(f, "{DUE}")?;
         }
+        self.waiting.iter().try_for_each(|it| writeln!(f, "{it}"))?;
         writeln!(f, "The net includes any part of this pay that was handed out early, as an advance.")?;
         note_fractions(f, &[self.amounts])
     }
@@ -310,6 +319,7 @@ impl fmt::Display for Summary {
                 "UNFINISHED  A withdrawal to {to}. `release` pays it out, and `withdraw 0` calls it off."
             )?;
         }
+        self.waiting.iter().try_for_each(|it| writeln!(f, "WAITING     {it}"))?;
         let Some(period) = self.latest_period else { return writeln!(f, "Latest run  none yet") };
         write!(f, "Latest run  {}, for {period}, with {} paid", self.latest_run, self.paid_in_latest_run)?;
         if self.unpaid_in_latest_run != 0 {

@@ -3,11 +3,12 @@
 use std::{array, collections::BTreeMap};
 
 use alloy_primitives::Address;
-use veilpay_payroll_rules::Cents;
+use jiff::{Timestamp, tz::TimeZone};
+use veilpay_payroll_rules::{Cents, WaitingTax};
 
 use super::Employer;
 use crate::{
-    Error, Host, Lines, PayPeriod,
+    Error, Firm, Host, Lines, PayPeriod,
     abi::{Contract, Run},
     witness::Sum,
 };
@@ -84,6 +85,31 @@ impl Remittance {
             regular: waits,
             itemised: if waits { itemised } else { all }.map(Payers::may_be_one),
         }
+    }
+}
+
+impl<H: Host> Firm<H> {
+    /// The withholdings of which something is set aside for their present payees. That is public.
+    pub async fn waiting_taxes(&self) -> Result<Vec<WaitingTax>, Error> {
+        const LINES: [&str; WITHHOLDINGS] =
+            ["federal tax", "state tax", "social security", "retirement saving"];
+        let Some(lines @ 1..) = self.view_if_known(Contract::linesWaitingCall {}).await? else {
+            return Ok(Vec::new());
+        };
+        let (payees, mut waiting) = (self.view(Contract::payeesCall {}).await?, Vec::new());
+        for (_, (line, payee)) in
+            LINES.into_iter().zip(payees).enumerate().filter(|(at, _)| lines >> at & 1 == 1)
+        {
+            let seconds = self.view(Contract::remittableAtCall { payee }).await?.to();
+            // It is zero if the payee was credited meanwhile.
+            let time = Timestamp::from_second(seconds).ok().filter(|_| seconds != 0);
+            waiting.extend(time.map(|it| WaitingTax {
+                line,
+                payee,
+                until: it.to_zoned(TimeZone::UTC).date(),
+            }));
+        }
+        Ok(waiting)
     }
 }
 

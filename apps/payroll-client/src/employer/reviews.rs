@@ -2,11 +2,13 @@
 //!
 //! Each review first fails as sending the file would, so that one which passes can be relied on.
 
+mod memos;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::{Address, B256, aliases::U24};
 use veilpay_payroll_rules::{
-    self as rules, Cents, ChosenPeriod, EarlierPeriod, Employee, HireFacts, PayFacts, Review,
+    self as rules, Cents, ChosenPeriod, EarlierPeriod, Employee, HireFacts, Member, PayFacts, Review,
     sheet::{NewTerms, Newcomer, Pay, Row, Sheet, Terms},
 };
 
@@ -28,7 +30,7 @@ impl<H: Host> Employer<H> {
     /// What hiring from a file would do, and what may be wrong with that. A contract wallet can be hired.
     pub async fn review_hire(&self, sheet: &Sheet<Newcomer>) -> Result<Review, Error> {
         let rows = &sheet.rows;
-        let sheet = self.timed(sheet.clone()).await?.under(&self.accounts(&sheet.rows).await?);
+        let sheet = self.in_context(sheet.clone()).await?.under(&self.accounts(&sheet.rows).await?);
         let employed = self.employed().await?;
         let new = sheet.rows.iter().filter(|row| !employed.contains_key(&row.worker));
         self.refuse_long_names(new.map(|row| (row, &row.value.name))).await?;
@@ -88,14 +90,15 @@ impl<H: Host> Employer<H> {
         let changes = sheet.rows.iter().zip(present);
         let changes = changes
             .map(|(row, now)| (Terms { salary: now.salary, limit: Some(now.limit) }, row.value.clone()));
-        let sheet = self.timed(sheet.with_values(changes)).await?.under(&self.accounts(&sheet.rows).await?);
+        let sheet =
+            self.in_context(sheet.with_values(changes)).await?.under(&self.accounts(&sheet.rows).await?);
         Ok(rules::review_terms(&sheet, &self.names().await?, &salaries))
     }
 
     /// Whom a file would dismiss, and what may be wrong with that.
     pub async fn review_dismissals(&self, sheet: &Sheet<()>) -> Result<Review, Error> {
         self.refuse_crowd(&sheet.rows).await?;
-        let sheet = sheet.clone().under(&self.accounts(&sheet.rows).await?);
+        let sheet = self.recall(sheet.clone()).await?.under(&self.accounts(&sheet.rows).await?);
         let employed = self.employed().await?.into_keys().collect();
         Ok(rules::review_dismissals(&sheet, &self.names().await?, &employed))
     }
@@ -152,9 +155,21 @@ impl<H: Host> Employer<H> {
                 && !sheet.rows.iter().any(|it| it.value.amounts.is_itemised()),
             names: if sheet.states_names() { self.names().await? } else { BTreeMap::new() },
         };
-        let amounts = sheet.rows.iter().map(|row| row.value.amounts.beyond_salary());
-        let sheet = sheet.with_values(amounts).under(&accounts);
+        let amounts = sheet.rows.iter().map(|row| row.value.amounts);
+        let sheet = self.recall(sheet.with_values(amounts)).await?.under(&accounts);
         let mut review = rules::review_pay(&sheet, &facts);
+        if !paid.is_empty() && !due.is_empty() {
+            let records = self.firm.workers(&Vec::from_iter(due.iter().map(|it| it.account))).await?;
+            let new = due.iter().zip(records).filter(|(_, it)| it.worker.paidAt.is_zero());
+            let new = BTreeSet::from_iter(new.map(|(it, _)| it.account));
+            let members = Vec::from_iter(members.iter().zip(&standings).map(|(it, standing)| Member {
+                worker: it.account,
+                is_employed: !it.salary.is_zero(),
+                has_this_pay: standing.daysPaid != 0,
+                is_new: new.contains(&it.account),
+            }));
+            review.add(rules::second_wallets(&sheet.rows, &members, &self.names().await?));
+        }
         review
             .doubt_old_firm(&Vec::from_iter(sheet.rows.iter().filter(|it| maybe_paid.contains(&it.worker))));
         if let Some(period) =
@@ -186,7 +201,9 @@ impl<H: Host> Employer<H> {
         Ok(refuse(names.map(|(row, name)| (row, reason(name))))?)
     }
 
-    async fn timed<T>(&self, sheet: Sheet<T>) -> Result<Sheet<T>, Error> {
+    /// With the columns that the firm ignores, and its last period.
+    async fn in_context<T>(&self, sheet: Sheet<T>) -> Result<Sheet<T>, Error> {
+        let sheet = self.recall(sheet).await?;
         if !sheet.states_times() {
             return Ok(sheet);
         }

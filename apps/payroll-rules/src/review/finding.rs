@@ -4,6 +4,7 @@ use std::fmt;
 
 use alloy_primitives::Address;
 use serde::Serialize;
+use strum::{IntoStaticStr, VariantNames};
 use ts_rs::TS;
 
 use crate::{Cents, Micros, Period, PeriodName, sheet::Problem};
@@ -32,8 +33,9 @@ pub struct Line {
 }
 
 /// One thing that a clerk should know of a file.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, IntoStaticStr, VariantNames)]
 #[serde(tag = "kind", rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 #[allow(missing_docs, reason = "a finding is described as a whole")]
 pub enum Finding {
     /// Addresses for which nobody has a key.
@@ -48,7 +50,7 @@ pub enum Finding {
     TreasuryShort { total: Cents, treasury: Micros },
     /// A pay file gives salaries that are not the ones that would be paid.
     OtherSalary { lines: Vec<Line> },
-    /// Lines that would pay nothing, although they have numbers in unused columns.
+    /// Lines that would pay nothing, although they have amounts in ignored columns.
     PayInUnusedColumns { lines: Vec<Line> },
     /// Workers whom the period that began with `run` paid, for days that its name does not give.
     MaybePaidForTheseDays { run: u32, name: Option<PeriodName>, lines: Vec<Line> },
@@ -70,8 +72,16 @@ pub enum Finding {
     MaybeNoWallet { lines: Vec<Line> },
     /// The salaries and the treasury could not be opened, so no amount was checked.
     NotOpened,
-    /// An unused column holds `count` numbers, of which `cell` on `line` is the first.
-    UnusedNumbers { column: String, count: usize, line: u64, cell: String },
+    /// Columns with content that was not read, and that nobody has said to ignore. Each has its first cell.
+    UnreadColumns { columns: Vec<String>, lines: Vec<Problem> },
+    /// Comments, text boxes, other sheets and closing remarks.
+    TextOutsideTable { lines: Vec<Problem> },
+    /// Lines whose pay date lies after the firm's tax year.
+    PaydayInLaterYear { year: u16, lines: Vec<Line> },
+    /// The reference differs only in capitals or in a leading zero from one that the firm has `used`.
+    OtherSpelling { used: String },
+    /// Workers who may have had this pay at another address.
+    MaybePaidAtOtherAddress { lines: Vec<Line> },
     /// Staff who are not in the file, and have no pay for these days.
     StaffLeftOut { workers: Vec<Address> },
     /// Staff whom the period before has missed.
@@ -106,21 +116,31 @@ pub enum Finding {
     NewLimit { lines: Vec<Line> },
     /// The names that a file changes.
     NewName { lines: Vec<Line> },
-    /// New addresses in which a wrong character would not show. They are odd if most in the file have a checksum.
-    NoChecksum { is_odd: bool, lines: Vec<Line> },
+    /// New addresses in which a wrong character would not show.
+    NoChecksum { lines: Vec<Line> },
     /// Cells that speak against what was read, such as a title that names another currency.
     MaybeMisread { lines: Vec<Problem> },
     /// The titles name another period than the one that is to be paid.
     OtherPeriodInTitle { lines: Vec<Problem> },
-    /// Unused columns that hold no money.
+    /// Columns that a clerk has said to ignore.
+    IgnoredColumns { columns: Vec<String> },
+    /// Columns that only describe the workers.
     UnusedColumns { columns: Vec<String> },
-    /// Titles, notes and the words under unknown headers, as they stand in the file.
+    /// Titles, and the cells of ignored columns, as they stand in the file.
     UnreadText { lines: Vec<Problem> },
     /// Titles, totals and the like.
     SkippedLines { numbers: Vec<u64> },
 }
 
 impl Finding {
+    /// The names of all kinds.
+    pub const KINDS: &[&str] = <Self as VariantNames>::VARIANTS;
+
+    /// The name of its kind, as in JSON.
+    pub fn kind(&self) -> &'static str {
+        self.into()
+    }
+
     /// How grave it is.
     pub fn severity(&self) -> Severity {
         match self {
@@ -132,13 +152,17 @@ impl Finding {
             | Self::WrongName { .. }
             | Self::NeverHired { .. }
             | Self::PaidOtherSalary { .. }
+            | Self::UnreadColumns { .. }
+            | Self::OtherSpelling { .. }
+            | Self::PaydayInLaterYear { .. }
             | Self::PayInUnusedColumns { .. } => Severity::Refusal,
             Self::TreasuryShort { .. }
             | Self::MaybePaidForTheseDays { .. }
             | Self::MaybePaidByOldFirm { .. }
             | Self::OtherTaxYear { .. }
             | Self::UnusualLength { .. }
-            | Self::UnusedNumbers { .. }
+            | Self::TextOutsideTable { .. }
+            | Self::MaybePaidAtOtherAddress { .. }
             | Self::StaffLeftOut { .. }
             | Self::ZeroPay { .. }
             | Self::DaysSkipped { .. }
@@ -153,7 +177,7 @@ impl Finding {
             | Self::SalariesSwapped { .. }
             | Self::UnusualCut { .. }
             | Self::Leavers { .. }
-            | Self::NoChecksum { is_odd: true, .. }
+            | Self::NoChecksum { .. }
             | Self::MaybeMisread { .. }
             | Self::OtherPeriodInTitle { .. }
             | Self::UnusualAmount { .. } => Severity::Doubt,
@@ -162,7 +186,7 @@ impl Finding {
             | Self::UnusedColumns { .. }
             | Self::NewLimit { .. }
             | Self::NewName { .. }
-            | Self::NoChecksum { is_odd: false, .. }
+            | Self::IgnoredColumns { .. }
             | Self::UnreadText { .. }
             | Self::UnpaidBefore { .. }
             | Self::SkippedLines { .. } => Severity::Note,
@@ -197,13 +221,17 @@ impl Finding {
             | Self::Leavers { lines }
             | Self::NewLimit { lines }
             | Self::NewName { lines }
-            | Self::NoChecksum { lines, .. }
+            | Self::NoChecksum { lines }
+            | Self::PaydayInLaterYear { lines, .. }
+            | Self::MaybePaidAtOtherAddress { lines }
             | Self::ZeroSalary { lines } => lines
                 .iter()
                 .map(|Line { line, worker, remark }| format!("line {line}: {worker} {remark}"))
                 .collect(),
             Self::MaybeMisread { lines }
             | Self::OtherPeriodInTitle { lines }
+            | Self::UnreadColumns { lines, .. }
+            | Self::TextOutsideTable { lines }
             | Self::UnreadText { lines } => {
                 lines.iter().map(|Problem { line, reason }| format!("line {line}: {reason}")).collect()
             }
@@ -213,10 +241,11 @@ impl Finding {
             Self::YearNotStarted { .. }
             | Self::DaysSkipped { .. }
             | Self::NotOpened
+            | Self::OtherSpelling { .. }
             | Self::TreasuryShort { .. }
             | Self::OtherTaxYear { .. }
             | Self::UnusualLength { .. }
-            | Self::UnusedNumbers { .. }
+            | Self::IgnoredColumns { .. }
             | Self::UnusedColumns { .. }
             | Self::SkippedLines { .. } => Vec::new(),
         }
@@ -285,16 +314,29 @@ impl fmt::Display for Finding {
                 period.days(),
                 previous.days()
             ),
-            Self::UnusedNumbers { column, count, line, cell } => {
-                write!(
-                    f,
-                    "The column {column:?} is not used, so its {cell:?} on line {line} counts for nothing"
-                )?;
-                if *count > 1 {
-                    write!(f, ", nor do {} more of its numbers.", count - 1)
-                } else {
-                    write!(f, ".")
-                }
+            Self::UnreadColumns { .. } => write!(
+                f,
+                "These columns are not read, and may change what is owed. Say which field each holds, or to ignore it."
+            ),
+            Self::TextOutsideTable { .. } => {
+                write!(f, "This text outside the table is not read, and changes nothing.")
+            }
+            Self::PaydayInLaterYear { year, .. } => write!(
+                f,
+                "Wages count in the year in which they are paid, and the firm is still in tax year {year}. Start the \
+                 new tax year first, or correct the date."
+            ),
+            Self::OtherSpelling { used } => write!(
+                f,
+                "The firm has used the reference {used:?}, and the ledger takes this one for the same. To repeat that \
+                 pay, spell it so. For new pay, give another reference."
+            ),
+            Self::MaybePaidAtOtherAddress { .. } => write!(
+                f,
+                "These may be people who have had this pay at another address. If they are, remove their lines."
+            ),
+            Self::IgnoredColumns { columns } => {
+                write!(f, "Ignored, as a clerk has said: {}.", listed(columns))
             }
             Self::UnpaidBefore { period, workers } => {
                 write!(f, "Still no pay for {period}: {} of the staff.", workers.len())
@@ -351,7 +393,7 @@ impl fmt::Display for Finding {
             Self::NoChecksum { .. } => write!(
                 f,
                 "These addresses lack the mix of capitals that is a checksum, so a wrong character would not show. \
-                 A worker can claim the pay of an address that has up to two, and is told so on looking for a payslip."
+                 With more than two, the pay is lost. Copy each address from its wallet, with its capitals."
             ),
             Self::MaybeMisread { .. } => write!(f, "The file may not mean what was read of it."),
             Self::OtherPeriodInTitle { .. } => write!(f, "The file's title names another period."),
@@ -370,10 +412,11 @@ impl fmt::Display for Finding {
                 let numbers: Vec<_> = numbers.iter().map(u64::to_string).collect();
                 write!(f, "Passed over as a title, a total or a leaver: line {}.", numbers.join(", line "))
             }
-            Self::UnusedColumns { columns } => {
-                let names: Vec<_> = columns.iter().map(|name| format!("{name:?}")).collect();
-                write!(f, "Columns that are not used: {}.", names.join(", "))
-            }
+            Self::UnusedColumns { columns } => write!(f, "Columns that are not used: {}.", listed(columns)),
         }
     }
+}
+
+fn listed(columns: &[String]) -> String {
+    Vec::from_iter(columns.iter().map(|name| format!("{name:?}"))).join(", ")
 }

@@ -7,7 +7,7 @@ use alloy_primitives::Address;
 use super::{
     Finding, Review, Summary, TIMES_THE_MEDIAN, about, median,
     names::{Directory, Fit, Names},
-    nobody, of_lines, passed_over, unused,
+    nobody, passed_over, some, unread,
 };
 use crate::{
     Cents,
@@ -42,8 +42,9 @@ pub fn review_hire(sheet: &Sheet<Terms>, facts: &HireFacts) -> Review {
     let directory = Directory::new(&facts.names);
     let taken = directory.lines(old_lines.iter().copied(), |fit| fit >= Fit::Unlike);
     let alike = directory.lines(old_lines.iter().copied(), |fit| fit == Fit::Alike);
-    let mut findings = Vec::from_iter(of_lines(taken, |lines| Finding::WrongName { lines }));
-    findings.extend(of_lines(alike, |lines| Finding::HiredUnderOtherName { lines }));
+    let mut findings = Vec::from_iter(some(taken, |lines| Finding::WrongName { lines }));
+    findings.extend(some(alike, |lines| Finding::HiredUnderOtherName { lines }));
+    findings.extend(unread(sheet));
     if new.is_empty() {
         return Review::new(summary, findings);
     }
@@ -69,19 +70,16 @@ pub fn review_hire(sheet: &Sheet<Terms>, facts: &HireFacts) -> Review {
         Some(format!("is nearly {}", near.get(&row.worker).filter(|it| facts.names.contains_key(*it))?))
     };
     let unchecked = |row: &Row<About>| (!row.value.has_checksum).then(|| "has no checksum".into());
-    // Where the others were copied with their capitals, one that has none was probably typed.
-    let is_odd = 2 * sheet.lines.iter().filter(|it| it.value.has_checksum).count() > sheet.lines.len();
 
-    findings.extend(unused(sheet.unused.iter()));
     findings.extend(nobody(&new, &facts.contracts));
     let renamed = directory.lines(returning.into_iter(), |fit| fit >= Fit::Unlike);
-    findings.extend(of_lines(renamed, |lines| Finding::OtherName { lines }));
+    findings.extend(some(renamed, |lines| Finding::OtherName { lines }));
     findings.extend(about(&strangers, namesake, |lines| Finding::Namesake { lines }));
     findings.extend(about(&strangers, corrected, |lines| Finding::NearlyHired { lines }));
-    findings.extend(about(&strangers, unchecked, |lines| Finding::NoChecksum { is_odd, lines }));
+    findings.extend(about(&strangers, unchecked, |lines| Finding::NoChecksum { lines }));
     findings.extend(about(&new, made_up, |lines| Finding::MadeUpAddress { lines }));
     findings.extend(about(&new, large, |lines| Finding::UnusualAmount { lines }));
     findings.extend(about(&new, zero, |lines| Finding::ZeroSalary { lines }));
-    findings.extend(passed_over(sheet, Vec::new()));
+    findings.extend(passed_over(sheet));
     Review::new(summary, findings)
 }

@@ -6,8 +6,9 @@ mod hire;
 mod names;
 mod pay;
 mod staff;
+mod wallets;
 
-use std::fmt;
+use std::{collections::BTreeSet, fmt};
 
 use alloy_primitives::{Address, address};
 use serde::{Serialize, Serializer};
@@ -19,9 +20,10 @@ pub use self::{
     names::Names,
     pay::{Employee, PayFacts, review_pay, review_unopened},
     staff::{is_unusual_raise, review_dismissals, review_terms},
+    wallets::{Member, second_wallets},
 };
 use crate::{
-    Cents, ChosenPeriod, Micros,
+    Cents, ChosenPeriod, Micros, Period,
     sheet::{Column, Problem, Row, Sheet},
 };
 
@@ -53,7 +55,10 @@ pub enum Summary {
         year: u16,
         workers: usize,
         salaries: Cents,
+        /// Of itemised pay, only what its lines call a bonus.
         bonuses: Cents,
+        /// The rest of itemised pay, with its reimbursements.
+        itemised: Cents,
         total: Cents,
         treasury: Micros,
     },
@@ -106,6 +111,11 @@ impl Review {
         self.findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity()));
     }
 
+    /// The kinds of Check that it has, each once.
+    pub fn checks(&self) -> BTreeSet<&'static str> {
+        self.findings.iter().filter(|it| it.severity() == Severity::Doubt).map(Finding::kind).collect()
+    }
+
     /// Follows from the gravest finding.
     pub fn verdict(&self) -> Verdict {
         match self.findings.iter().map(Finding::severity).max() {
@@ -132,11 +142,11 @@ fn about<T>(
     finding: impl FnOnce(Vec<Line>) -> Finding,
 ) -> Option<Finding> {
     let line = |row: &&Row<T>| Some(Line { line: row.line, worker: row.worker, remark: remark(row)? });
-    of_lines(rows.iter().filter_map(line).collect(), finding)
+    some(rows.iter().filter_map(line).collect(), finding)
 }
 
-fn of_lines(lines: Vec<Line>, finding: impl FnOnce(Vec<Line>) -> Finding) -> Option<Finding> {
-    (!lines.is_empty()).then(|| finding(lines))
+fn some<T>(items: Vec<T>, finding: impl FnOnce(Vec<T>) -> Finding) -> Option<Finding> {
+    (!items.is_empty()).then(|| finding(items))
 }
 
 fn nobody<T>(rows: &[&Row<T>], contracts: &[Address]) -> Option<Finding> {
@@ -147,37 +157,57 @@ fn nobody<T>(rows: &[&Row<T>], contracts: &[Address]) -> Option<Finding> {
     about(rows, remark, |lines| Finding::Nobody { lines })
 }
 
-fn unused<'a>(columns: impl Iterator<Item = &'a Column>) -> Vec<Finding> {
-    let (mut findings, mut names) = (Vec::new(), Vec::new());
-    for Column { name, numbers, .. } in columns {
-        match numbers.first().cloned() {
-            Some((line, cell)) => {
-                findings.push(Finding::UnusedNumbers {
-                    column: name.clone(),
-                    count: numbers.len(),
-                    line,
-                    cell,
-                });
-            }
-            None => names.push(name.clone()),
-        }
-    }
-    findings.extend((!names.is_empty()).then_some(Finding::UnusedColumns { columns: names }));
-    findings
+/// The columns that stop a file, even one of which nothing is left to do.
+fn unread<T>(sheet: &Sheet<T>) -> Option<Finding> {
+    let columns = Vec::from_iter(sheet.unread.iter().filter(|it| it.ignored_by.is_none()));
+    let first = |Column { name, cells, .. }: &&Column| Problem {
+        line: cells[0].0,
+        reason: format!("the column {name:?} has {:?}", cells[0].1),
+    };
+    (!columns.is_empty()).then(|| Finding::UnreadColumns {
+        columns: columns.iter().map(|it| it.name.clone()).collect(),
+        lines: columns.iter().map(first).collect(),
+    })
 }
 
-/// What the reader made nothing of, beside whole columns. `lines` are the doubts that only a review could raise.
-fn passed_over<T>(
-    Sheet { skipped, doubts, unread, timing, .. }: &Sheet<T>,
-    mut lines: Vec<Problem>,
-) -> impl Iterator<Item = Finding> {
-    lines.extend(doubts.iter().cloned().chain(timing.doubts()));
-    lines.sort_by_key(|it| it.line);
-    let doubts = (!lines.is_empty()).then_some(Finding::MaybeMisread { lines });
-    doubts
-        .into_iter()
-        .chain((!skipped.is_empty()).then(|| Finding::SkippedLines { numbers: skipped.clone() }))
-        .chain((!unread.is_empty()).then(|| Finding::UnreadText { lines: unread.clone() }))
+/// All else that the reader made nothing of.
+fn passed_over<T>(Sheet { unread, skipped, margins, .. }: &Sheet<T>) -> Vec<Finding> {
+    // Until a firm has paid, it is taken to pay by the month.
+    let usual = margins.period.map_or(30, Period::days);
+    let last = margins.period.map(|_| format!(", and the last had {usual} days")).unwrap_or_default();
+    let claims = margins.claims.iter().filter(|(.., days)| !Period::are_alike(*days, usual));
+    let mut doubts = margins.doubts.clone();
+    doubts.extend(claims.map(|(line, place, _)| Problem {
+        line: *line,
+        reason: format!("{place} changes nothing: the whole salary is paid in each period{last}"),
+    }));
+    doubts.sort_by_key(|it| it.line);
+
+    let ignored = Vec::from_iter(unread.iter().filter(|it| it.ignored_by.is_some()));
+    let mut quotes = Vec::from_iter(
+        margins.titles.iter().map(|(line, text)| Problem { line: *line, reason: format!("{text:?}") }),
+    );
+    for Column { name, cells, more, .. } in &ignored {
+        let quote = |(line, text): &(u64, String)| Problem {
+            line: *line,
+            reason: format!("{text:?} under {name:?}"),
+        };
+        quotes.extend(cells.iter().map(quote));
+        if let (Some(last), 1..) = (quotes.last_mut(), more) {
+            last.reason += &format!(", and {more} more below it");
+        }
+    }
+    let findings = [
+        some(doubts, |lines| Finding::MaybeMisread { lines }),
+        some(margins.outside.clone(), |lines| Finding::TextOutsideTable { lines }),
+        some(ignored.iter().map(|it| it.name.clone()).collect(), |columns| Finding::IgnoredColumns {
+            columns,
+        }),
+        some(margins.descriptive.clone(), |columns| Finding::UnusedColumns { columns }),
+        some(skipped.clone(), |numbers| Finding::SkippedLines { numbers }),
+        some(quotes, |lines| Finding::UnreadText { lines }),
+    ];
+    findings.into_iter().flatten().collect()
 }
 
 /// The middle one of the amounts that are not zero, or the lower of two.

@@ -13,10 +13,9 @@ pub type Names = BTreeMap<Address, String>;
 
 /// So many bearers of each word are tried as the one whom a line means.
 const BEARERS_TRIED: usize = 30;
-const LINES_SAMPLED: usize = 100;
 
 /// `LEE, Zoë` has the same as `Zoe Lee`.
-type Words = BTreeSet<String>;
+pub(super) type Words = BTreeSet<String>;
 
 /// How a line's name goes with its address, the best first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,13 +55,10 @@ impl<'a> Directory<'a> {
         lines: impl Iterator<Item = &'l Row<About>>,
         is_meant: impl Fn(Fit) -> bool,
     ) -> Vec<Line> {
-        let (lines, mut firsts) = (Vec::from_iter(lines), HashMap::new());
-        let unannounced = self.columns_of_names(&lines);
+        let mut firsts = HashMap::new();
         let judge = |&Row { line, worker, ref value }: &'l Row<About>| {
             let own = self.names.get(&worker).map(String::as_str).filter(|it| !it.is_empty());
-            let others = unannounced.iter().map(|&column| &*value.maybe_names[column]);
-            let others = others.filter(move |it| own.is_some_and(|own| self.fit(it, own) == Fit::Anothers));
-            let given = value.names.iter().map(String::as_str).filter(|it| is_name(it)).chain(others);
+            let given = value.names.iter().map(String::as_str).filter(|it| is_name(it));
             if own.is_none()
                 && let Some(name) = given.clone().find(|it| self.has(it))
             {
@@ -82,30 +78,15 @@ impl<'a> Directory<'a> {
             };
             is_meant(fit).then(|| Line { line, worker, remark: remark() })
         };
-        lines.into_iter().filter_map(judge).collect()
-    }
-
-    /// Whatever its header, a column holds names if nearly all its cells name somebody in the file.
-    fn columns_of_names(&self, lines: &[&Row<About>]) -> Vec<usize> {
-        let Some(first) = lines.first().filter(|it| !it.value.maybe_names.is_empty()) else {
-            return Vec::new();
-        };
-        let listed = Words::from_iter(
-            lines.iter().filter_map(|it| self.names.get(&it.worker)).flat_map(|it| words(it)),
-        );
-        let sample = &lines[..lines.len().min(LINES_SAMPLED)];
-        let holds_names = |&column: &usize| {
-            let cells = sample.iter().map(|it| words(&it.value.maybe_names[column]));
-            4 * cells.filter(|it| it.iter().any(|word| word.len() > 1 && listed.contains(word))).count()
-                > 3 * sample.len()
-        };
-        (0..first.value.maybe_names.len()).filter(holds_names).collect()
+        lines.filter_map(judge).collect()
     }
 
     fn fit(&self, given: &str, own: &str) -> Fit {
         if given == own {
             return Fit::Same;
         }
+        // Such as `Ann Oak (do not pay)`.
+        let has_remark = given.contains(['(', '[', '*']) || given.contains(" - ");
         let (given, own) = (words(given), words(own));
         let score = likeness(&given, &own);
         let bearers = given.iter().filter_map(|word| self.bearers.get(word));
@@ -115,6 +96,7 @@ impl<'a> Directory<'a> {
             _ if self.known.contains_key(&given) => Fit::Anothers,
             _ if given.is_subset(&own) => Fit::Alike,
             _ if others.any(|other| likeness(&given, &words(other)) > score) => Fit::Anothers,
+            _ if has_remark || given.difference(&own).count() > 2 => Fit::Unlike,
             _ if score >= 2 => Fit::Alike,
             _ => Fit::Unlike,
         }
@@ -127,7 +109,7 @@ fn is_name(text: &str) -> bool {
         && (text.contains(' ') || !text.contains(|it: char| it.is_ascii_digit()))
 }
 
-fn words(name: &str) -> Words {
+pub(super) fn words(name: &str) -> Words {
     let letters: String = name.nfkd().filter(|&it| !is_combining_mark(it) && !"'’".contains(it)).collect();
     letters
         .split(|it: char| !it.is_alphanumeric())
@@ -138,7 +120,7 @@ fn words(name: &str) -> Words {
 }
 
 /// Three for each word in common, two for one that is shortened, and one for an initial.
-fn likeness(given: &Words, other: &Words) -> usize {
+pub(super) fn likeness(given: &Words, other: &Words) -> usize {
     let score = |one: &String, other: &String| match one.len().min(other.len()) {
         _ if one == other => 3,
         _ if !(one.starts_with(other) || other.starts_with(one)) => 0,

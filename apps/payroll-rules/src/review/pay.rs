@@ -8,16 +8,23 @@ use serde::{Deserialize, Serialize};
 use super::{
     Finding, Review, Summary, TIMES_THE_MEDIAN, about, days, has_no_key, median,
     names::{Directory, Fit, Names},
-    nobody, of_lines, passed_over, unused,
+    nobody, passed_over, some, unread,
 };
 use crate::{
-    Cents, ChosenPeriod, EarlierPeriod, Micros,
+    Cents, ChosenPeriod, EarlierPeriod, Micros, Period,
     history::{Overlap, overlaps},
-    sheet::{self, About, Column, Row, Sheet, Time},
+    sheet::{About, Amounts, Column, Notation, Row, Sheet},
 };
 
 /// A thirteenth month or a quarter's commission passes. A bonus of $150 that lost its decimal point does not.
 const TIMES_THE_SALARY: u64 = 3;
+/// Without a salary, pay is held against the file's median. But a whole file may be in cents, so this is the most that
+/// passes for each month.
+const MOST_FOR_A_MONTH: Cents = Cents(5_000_000);
+/// With fewer lines than these, a payment may be the median itself.
+const LINES_OF_A_MEDIAN: usize = 3;
+/// What passes in such a file.
+const MOST_FOR_A_MONTH_ALONE: Cents = Cents(1_000_000);
 
 /// Somebody who works for the firm.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -52,32 +59,37 @@ pub struct PayFacts {
 }
 
 /// Reviews paying those of `sheet` who are not paid yet. Of the others, only the salaries are looked at.
-pub fn review_pay(sheet: &Sheet<Cents>, facts: &PayFacts) -> Review {
+pub fn review_pay<T: Copy + Into<Amounts>>(sheet: &Sheet<T>, facts: &PayFacts) -> Review {
     let &PayFacts { period, year, treasury, .. } = facts;
     let paid: BTreeSet<_> = facts.already_paid.iter().collect();
     let due: Vec<_> = sheet.rows.iter().filter(|row| !paid.contains(&row.worker)).collect();
     let staff: BTreeMap<_, _> = facts.staff.iter().filter_map(|it| Some((it.worker, it.salary?))).collect();
-    let payments = due.iter().filter_map(|&&Row { line, worker, value: bonus }| {
+    let payments = due.iter().filter_map(|&&Row { line, worker, value }| {
+        let amounts: Amounts = value.into();
         let usual = *staff.get(&worker)?;
         let salary = if facts.includes_salary { usual } else { Cents(0) };
-        Some(Row { line, worker, value: Payment { usual, salary, bonus } })
+        Some(Row {
+            line,
+            worker,
+            value: Payment { usual, salary, extra: amounts.beyond_salary(), bonus: amounts.bonus() },
+        })
     });
     let payments: Vec<_> = payments.collect();
 
     let salaries: Cents = payments.iter().map(|row| row.value.salary).sum();
     let bonuses: Cents = payments.iter().map(|row| row.value.bonus).sum();
-    let total = salaries + bonuses;
-    let summary = Summary::Pay { period, year, workers: payments.len(), salaries, bonuses, total, treasury };
+    let total = salaries + payments.iter().map(|row| row.value.extra).sum();
+    let itemised = Cents(total.0 - salaries.0 - bonuses.0);
+    let summary =
+        Summary::Pay { period, year, workers: payments.len(), salaries, bonuses, itemised, total, treasury };
     let (paid_lines, due_lines): (Vec<_>, Vec<_>) =
         sheet.lines.iter().partition(|it| paid.contains(&it.worker));
-    let salary_columns: Vec<_> = sheet.unused.iter().filter(|it| it.is_salary).collect();
     let other_salary = |row: &Row<About>, verb| {
         let salary = *staff.get(&row.worker)?;
-        let mut given = salary_columns.iter().filter_map(|column| column.on(row.line));
-        let other = given.find(|cell| sheet::amount(cell) != Ok(salary))?;
+        let other = row.value.salaries.iter().find(|cell| Notation::Point.cents(cell) != Some(salary))?;
         Some(format!("{verb} a salary of {salary}, and the file says {other:?}"))
     };
-    let mut findings = Vec::new();
+    let mut findings = Vec::from_iter(unread(sheet));
     findings.extend(about(
         &paid_lines,
         |it| other_salary(it, "was paid"),
@@ -88,25 +100,23 @@ pub fn review_pay(sheet: &Sheet<Cents>, facts: &PayFacts) -> Review {
     }
 
     let stranger =
-        |row: &Row<Cents>| (!staff.contains_key(&row.worker)).then(|| "does not work for this firm".into());
+        |row: &Row<T>| (!staff.contains_key(&row.worker)).then(|| "does not work for this firm".into());
     findings.extend(nobody(&due, &facts.contracts));
     findings.extend(about(&due, stranger, |lines| Finding::NotEmployed { lines }));
     findings.extend(paid_before(&due, facts));
     findings.extend(tax_year(facts));
     findings.extend(length(facts));
     findings.extend(gap(facts));
-    let mut absentees = Vec::new();
     if let Some(dates) = period.and_then(|it| it.dates) {
-        findings.extend(days::contradictions(&due_lines, sheet, dates));
-        absentees = days::absentees(&due_lines, sheet, dates, facts.includes_salary);
+        findings.extend(days::contradictions(&due_lines, &sheet.margins, dates, year, facts.includes_salary));
     }
     let misnamed = Directory::new(&facts.names).lines(due_lines.iter().copied(), |fit| fit >= Fit::Unlike);
-    findings.extend(of_lines(misnamed, |lines| Finding::OtherName { lines }));
+    findings.extend(some(misnamed, |lines| Finding::OtherName { lines }));
     findings.extend(about(&due_lines, |it| other_salary(it, "has"), |lines| Finding::OtherSalary { lines }));
     findings.extend((Micros::from(total) > treasury).then_some(Finding::TreasuryShort { total, treasury }));
-    findings.extend(amounts(&payments.iter().collect::<Vec<_>>(), &sheet.unused));
+    findings.extend(amounts(&payments.iter().collect::<Vec<_>>(), &sheet.unread, facts));
     findings.extend(left_out(sheet, facts));
-    findings.extend(passed_over(sheet, absentees));
+    findings.extend(passed_over(sheet));
     Review::new(summary, findings)
 }
 
@@ -123,7 +133,7 @@ pub fn review_unopened(sheet: &Sheet<Cents>, facts: &PayFacts) -> Option<Review>
         !matches!(it, Finding::TreasuryShort { .. } | Finding::ZeroPay { .. } | Finding::UnusualAmount { .. })
     });
     findings.push(Finding::NotOpened);
-    let is_safe = sheet.unused.iter().all(|column| column.numbers.is_empty());
+    let is_safe = !sheet.states_salaries() && sheet.unread.iter().all(|column| column.amounts.is_empty());
     is_safe.then(|| Review::new(Summary::Unopened { period, year, workers, bonuses }, findings))
 }
 
@@ -132,6 +142,9 @@ struct Payment {
     /// The worker's salary, whether or not this pays it.
     usual: Cents,
     salary: Cents,
+    /// All that comes on top of that.
+    extra: Cents,
+    /// How much of that is a bonus.
     bonus: Cents,
 }
 
@@ -141,10 +154,10 @@ impl PayFacts {
     }
 }
 
-fn paid_before(due: &[&Row<Cents>], facts: &PayFacts) -> Vec<Finding> {
+fn paid_before<T>(due: &[&Row<T>], facts: &PayFacts) -> Vec<Finding> {
     let finding = |(&EarlierPeriod { run, name, ref paid, .. }, overlap)| {
         let paid: BTreeSet<_> = paid.iter().collect();
-        let remark = |row: &Row<Cents>| paid.contains(&row.worker).then(|| "was paid for that period".into());
+        let remark = |row: &Row<T>| paid.contains(&row.worker).then(|| "was paid for that period".into());
         about(due, remark, |lines| match overlap {
             Overlap::Sure => Finding::PaidForTheseDays { run, name, lines },
             Overlap::Possible => Finding::MaybePaidForTheseDays { run, name, lines },
@@ -167,7 +180,7 @@ fn tax_year(facts: &PayFacts) -> Option<Finding> {
 fn length(facts: &PayFacts) -> Option<Finding> {
     let period = facts.period.filter(|period| !period.has_begun)?.dates?;
     let previous = facts.earlier.iter().max_by_key(|other| other.run)?.dates(facts.year)?;
-    (!Time(period.days()).is_like(Time(previous.days())))
+    (!Period::are_alike(period.days(), previous.days()))
         .then_some(Finding::UnusualLength { period, previous })
 }
 
@@ -181,34 +194,42 @@ fn gap(facts: &PayFacts) -> Option<Finding> {
     ((period.first - previous.last).get_days() > 3).then_some(Finding::DaysSkipped { period, previous })
 }
 
-fn amounts(payments: &[&Row<Payment>], columns: &[Column]) -> Vec<Finding> {
-    let others: Vec<_> = columns.iter().filter(|it| !it.is_salary).collect();
+fn amounts(payments: &[&Row<Payment>], columns: &[Column], facts: &PayFacts) -> Vec<Finding> {
     let dropped = |row: &Row<Payment>| {
-        let cells =
-            others.iter().filter_map(|it| Some(format!("{:?} under {:?}", it.on(row.line)?, it.name)));
-        let cells: Vec<_> = cells.collect();
+        let cell = |it: &Column| {
+            let index = it.amounts.binary_search_by_key(&row.line, |(line, _)| *line).ok()?;
+            Some(format!("{:?} under {:?}", it.amounts[index].1, it.name))
+        };
+        let cells: Vec<_> = columns.iter().filter_map(cell).collect();
         (!cells.is_empty()).then(|| format!("has {}", cells.join(" and ")))
     };
     let nothing = |row: &Row<Payment>| dropped(row).is_none().then(|| "has no salary and no bonus".into());
-    let middle = median(payments.iter().map(|row| row.value.salary + row.value.bonus));
-    let large = |&Row { value: Payment { usual, salary, bonus }, .. }: &Row<Payment>| match (usual, salary) {
-        (Cents(0), _) => (bonus.0 > middle.0 * TIMES_THE_MEDIAN)
-            .then(|| format!("gets {bonus}, and the run's median is {middle}")),
-        _ if bonus.0 <= usual.0 * TIMES_THE_SALARY => None,
-        (_, Cents(0)) => Some(format!("gets {bonus}, and has a salary of {usual}")),
-        _ => Some(format!("gets a bonus of {bonus} on a salary of {salary}")),
-    };
-    let zeros: Vec<_> =
-        payments.iter().copied().filter(|it| (it.value.salary + it.value.bonus).0 == 0).collect();
+    let (zeros, others): (Vec<_>, Vec<_>) =
+        payments.iter().copied().partition(|it| (it.value.salary + it.value.extra).0 == 0);
+    let middle = median(others.iter().map(|row| row.value.salary + row.value.extra));
+    let months = facts.period.and_then(|it| it.dates).map_or(1, |it| it.days().div_ceil(31));
+    let most = if others.len() < LINES_OF_A_MEDIAN { MOST_FOR_A_MONTH_ALONE } else { MOST_FOR_A_MONTH };
+    let most = Cents(most.0 * u64::from(months));
+    let large =
+        |&Row { value: Payment { usual, salary, extra, .. }, .. }: &Row<Payment>| match (usual, salary) {
+            (Cents(0), _) if extra.0 > middle.0 * TIMES_THE_MEDIAN => {
+                Some(format!("gets {extra}, and the run's median is {middle}"))
+            }
+            (Cents(0), _) => (extra > most)
+                .then(|| format!("gets {extra}, which is over {most}, and has no salary to compare")),
+            _ if extra.0 <= usual.0 * TIMES_THE_SALARY => None,
+            (_, Cents(0)) => Some(format!("gets {extra}, and has a salary of {usual}")),
+            _ => Some(format!("gets a bonus of {extra} on a salary of {salary}")),
+        };
 
-    let mut findings = unused(others.iter().copied());
+    let mut findings = Vec::new();
     findings.extend(about(&zeros, dropped, |lines| Finding::PayInUnusedColumns { lines }));
     findings.extend(about(&zeros, nothing, |lines| Finding::ZeroPay { lines }));
     findings.extend(about(payments, large, |lines| Finding::UnusualAmount { lines }));
     findings
 }
 
-fn left_out(sheet: &Sheet<Cents>, facts: &PayFacts) -> Option<Finding> {
+fn left_out<T>(sheet: &Sheet<T>, facts: &PayFacts) -> Option<Finding> {
     let overlaps = facts.overlaps();
     let paid_otherwise =
         overlaps.iter().filter(|(_, it)| *it == Overlap::Sure).flat_map(|(other, _)| &other.paid);

@@ -7,7 +7,7 @@ use alloy_primitives::Address;
 use super::{
     Finding, Review, Summary, TIMES_THE_MEDIAN, about, median,
     names::{Directory, Fit, Names},
-    of_lines, passed_over, unused,
+    passed_over, some, unread,
 };
 use crate::{
     Cents,
@@ -52,9 +52,9 @@ pub fn review_terms(sheet: &Sheet<(Terms, NewTerms)>, names: &Names, salaries: &
     after.sort_unstable();
     let are_shuffled = before == after;
 
-    let mut findings = unused(sheet.unused.iter());
+    let mut findings = Vec::from_iter(unread(sheet));
     let misnamed = Directory::new(names).lines(sheet.lines.iter(), |fit| fit >= Fit::Unlike);
-    findings.extend(of_lines(misnamed, |lines| Finding::OtherName { lines }));
+    findings.extend(some(misnamed, |lines| Finding::OtherName { lines }));
     findings.extend(about(&rows, salary, |lines| match are_shuffled {
         true => Finding::SalariesSwapped { lines },
         false => Finding::NewSalary { lines },
@@ -63,7 +63,7 @@ pub fn review_terms(sheet: &Sheet<(Terms, NewTerms)>, names: &Names, salaries: &
     findings.extend(about(&rows, name, |lines| Finding::NewName { lines }));
     findings.extend(about(&rows, large, |lines| Finding::UnusualAmount { lines }));
     findings.extend(about(&rows, small, |lines| Finding::UnusualCut { lines }));
-    findings.extend(passed_over(sheet, Vec::new()));
+    findings.extend(passed_over(sheet));
     let [before, after] = [before, after].map(|all| all.into_iter().sum());
     Review::new(Summary::Raises { workers: rows.len(), before, after }, findings)
 }
@@ -81,9 +81,10 @@ pub fn review_dismissals(sheet: &Sheet<()>, names: &Names, employed: &BTreeSet<A
     };
     let misnamed = Directory::new(names).lines(sheet.lines.iter(), |fit| fit >= Fit::Unlike);
     let mut findings = Vec::from_iter(about(&rows, stranger, |lines| Finding::NeverHired { lines }));
-    findings.extend(of_lines(misnamed, |lines| Finding::WrongName { lines }));
+    findings.extend(some(misnamed, |lines| Finding::WrongName { lines }));
+    findings.extend(unread(sheet));
     findings.extend(about(&rows, leaver, |lines| Finding::Leavers { lines }));
-    findings.extend(passed_over(sheet, Vec::new()));
+    findings.extend(passed_over(sheet));
     let workers = rows.iter().filter(|row| employed.contains(&row.worker)).count();
     Review::new(Summary::Dismiss { workers, staff: employed.len() }, findings)
 }

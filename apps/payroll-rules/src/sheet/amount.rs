@@ -1,14 +1,20 @@
 //! Dollars as spreadsheets write them.
 
-use super::{
-    table::{Cell, Held, quoted},
-    units::has_other_currency,
+use super::table::{Cell, Held, quoted};
+use crate::{
+    Cents,
+    matching::{has_any, has_only},
 };
-use crate::Cents;
+
+const DOLLARS: &str = "usd us u s united states dollar dollars usdc usdt";
+/// Not all of ISO 4217, since its `ALL`, `TOP` and `TRY` are words.
+const OTHER_CURRENCIES: &str = "aed ars aud bdt bgn brl btc cad chf clp cny czk dkk egp eur gbp ghs hkd huf idr ils inr \
+    isk jpy kes krw kwd kzt lkr mxn myr ngn nok nzd php pkr pln qar rmb rsd rub sek sgd thb twd uah vnd zar euros francs \
+    pesos pounds rupees sterling yen kr";
 
 /// What marks the cents in a file. It is the same for all its amounts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Notation {
+pub(crate) enum Notation {
     /// `1,250.50`
     Point,
     /// `1.250,50`
@@ -48,7 +54,7 @@ impl Notation {
     }
 
     /// The amount that a cell both shows and holds.
-    pub fn read_cell(self, cell: &Cell) -> Result<Cents, String> {
+    pub(super) fn read_cell(self, cell: &Cell) -> Result<Cents, String> {
         match cell.held {
             Held::Text => self.read(&cell.text),
             Held::Time => Err(format!("{} is a date or a time", quoted(&cell.text))),
@@ -70,7 +76,7 @@ impl Notation {
     }
 
     /// The same, for an amount that may be negative.
-    pub fn shows_what_it_holds(self, cell: &Cell) -> bool {
+    pub(super) fn shows_what_it_holds(self, cell: &Cell) -> bool {
         match cell.held {
             Held::Text => true,
             Held::Time => false,
@@ -81,7 +87,7 @@ impl Notation {
     }
 
     /// The amount that a cell holds, whatever it shows.
-    pub fn held(self, cell: &Cell) -> Option<Cents> {
+    pub(super) fn held(self, cell: &Cell) -> Option<Cents> {
         match cell.held {
             Held::Number(number) => Self::Point.cents(&format!("{number:.2}")),
             Held::Text | Held::Time => self.cents(&cell.text),
@@ -153,4 +159,32 @@ fn number(text: &str, point: char, thousands: char) -> Option<Cents> {
         && groups[1..].iter().all(|group| group.len() == 3);
     let is_number = !text.is_empty() && (groups.len() == 1 || is_grouped);
     is_number.then(|| format!("0{}.{fraction}", groups.concat()).parse().ok())?
+}
+
+/// Whether a cell that gives a currency gives this one.
+pub(super) fn says_dollars(text: &str) -> bool {
+    has_only(text, DOLLARS) && !has_other_currency(text)
+}
+
+/// Such as `CHF 9,000`, `5 €` or `R$ 5`.
+pub(super) fn has_other_currency(text: &str) -> bool {
+    let is_other_dollar = |(at, _)| {
+        let before: &str = &text[..at];
+        before.ends_with(char::is_alphabetic) && !before.ends_with("US") && !before.ends_with("USD")
+    };
+    text.contains(|it| matches!(it, '¢'..='¥' | '₠'..='₿' | '฿' | '円' | '元' | '원'))
+        || text.match_indices('$').any(is_other_dollar)
+        || has_any(text, OTHER_CURRENCIES)
+}
+
+/// Whether it has a number with a dollar sign or with cents, also within a sentence.
+pub(super) fn is_written_as_money(cell: &str) -> bool {
+    let has_cents = |number: &str| {
+        let parts = number.trim_end_matches('.').split_once('.');
+        parts.is_some_and(|(whole, cents)| !whole.is_empty() && cents.len() == 2 && !cents.contains('.'))
+    };
+    cell.bytes().any(|byte| matches!(byte, b'1'..=b'9'))
+        && (cell.contains('$')
+            || (cell.contains('.')
+                && cell.split(|it: char| !it.is_ascii_digit() && it != '.').any(has_cents)))
 }

@@ -6,14 +6,14 @@
 use std::collections::HashMap;
 
 use super::{
-    Field,
     amount::{Notation, without_dollars},
-    role::Role,
-    rows::Reader,
+    columns::Role,
+    field::Field,
+    header::simplified,
+    reader::{Objection, Reader},
     table::{Record, clipped},
-    unused::{Objection, Watch},
-    words::{has_digit, has_letter},
 };
+use crate::matching::{has_digit, has_letter};
 
 /// A column of amounts, and the one after it.
 pub(super) struct Seam<'a> {
@@ -67,7 +67,7 @@ impl<'a> Halves<'a> {
 }
 
 impl<'a> Seam<'a> {
-    pub fn all(reader: &Reader, watches: &[Option<Watch>], body: &'a [Record]) -> Vec<Self> {
+    pub fn all(reader: &Reader, body: &'a [Record]) -> Vec<Self> {
         // A cut moves all later cells, so there is none before an address that is in its place.
         let address = reader.columns[&Field::Address];
         // Nor has a line left its last cell out if that is one which it must have.
@@ -75,6 +75,10 @@ impl<'a> Seam<'a> {
         if reader.form.required.is_some_and(|it| it != Field::Bonus && reader.columns[&it] == last) {
             return Vec::new();
         }
+        let is_figure = |column| {
+            let header = simplified(reader.header.text(column));
+            Field::all().any(|it| it.is_number() && it.is_called(&header))
+        };
         let seam = |(&field, &column): (&Field, &usize)| {
             let (mut amounts, mut tails, mut writes_cents) = (Vec::new(), HashMap::new(), false);
             let (mut has_words, mut has_numbers) = (false, false);
@@ -90,12 +94,13 @@ impl<'a> Seam<'a> {
                     has_numbers |= has_digit(next) && !has_letter(next);
                 }
             }
-            let next = match &watches[column + 1] {
-                None if reader.columns.iter().any(|(it, &at)| at == column + 1 && it.is_number()) => {
+            let next = match reader.roles[column + 1] {
+                _ if reader.columns.iter().any(|(it, &at)| at == column + 1 && it.is_number()) => {
                     Next::Amount
                 }
-                Some(Watch { role: Role::Salary | Role::Quantity, .. }) => Next::Amount,
-                Some(Watch { numbers_label: true, .. }) if has_numbers || !has_words => Next::Label,
+                Role::Salary => Next::Amount,
+                Role::Ignored | Role::Unknown if has_numbers || is_figure(column + 1) => Next::Amount,
+                Role::Identifier | Role::Date(_) if has_numbers || !has_words => Next::Label,
                 _ => Next::Words,
             };
             amounts.sort_unstable();

@@ -96,9 +96,30 @@ impl FromStr for Field {
     }
 }
 
+/// A column that is idle in one kind of file may matter in another, so a firm ignores it for each apart.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Kind {
+    Hires,
+    Terms,
+    Bonuses,
+    Items,
+    /// Of workers, with no amounts.
+    List,
+}
+
+impl Kind {
+    /// In the enum's order. Firms have these on their ledgers, so they never change.
+    pub const NAMES: [&str; 5] = ["hires", "terms", "bonuses", "items", "list"];
+
+    pub fn pays(self) -> bool {
+        matches!(self, Self::Bonuses | Self::Items)
+    }
+}
+
 /// The fields of one kind of file. Every kind has the address too.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(super) struct Form {
+    pub kind: Kind,
     /// An amount that must have a column.
     pub required: Option<Field>,
     /// The amounts that may have one.

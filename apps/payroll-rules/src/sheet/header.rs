@@ -1,17 +1,14 @@
 //! Finds a file's header, and in it the column of each field.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-};
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use super::{
-    Field, Layout, Problem,
-    field::Form,
-    role::{Role, names_others},
+    contents::Problem,
+    field::{Field, Form},
+    layout::Layout,
     table::{Record, begins_as_address, clipped, quoted},
-    words::{has_any, has_digit, has_letter, is_among},
 };
+use crate::matching::{has_digit, has_letter, is_among};
 
 /// A header is looked for in so many rows, and so many rows show what a column holds.
 pub(super) const ROWS_SEARCHED: usize = 50;
@@ -89,32 +86,21 @@ impl<'a> Header<'a> {
             whole.extend(self.matching(|column| is_among(&self.simplified[column], PEOPLE)));
         }
         let parts = [Field::FirstName, Field::LastName].map(|field| self.named(field).first().copied());
+        whole.retain(|&column| !self.is_ignored(column));
+        let parts = parts.map(|it| it.filter(|&column| !self.is_ignored(column)));
         let parts =
             Some(Vec::from_iter(parts.into_iter().flatten())).filter(|it| !it.is_empty() && !is_chosen);
         whole.into_iter().take(3).map(|column| vec![column]).chain(parts).collect()
     }
 
-    /// If no column is known to hold names, those that have other words for nearly every worker, as names would.
-    pub fn maybe_name_columns(&self, body: &[Record], roles: &[Role]) -> Vec<usize> {
-        let workers = Vec::from_iter(body.iter().take(ROWS_SEARCHED).filter(|it| it.has_address()));
-        let tells_apart = |&column: &usize| {
-            let cells = workers.iter().map(|it| before_domain(it.text(column)));
-            let names =
-                BTreeSet::from_iter(cells.filter(|it| it.len() < 100 && has_letter(it) && !has_digit(it)));
-            names.len() > 1 && 4 * names.len() > 3 * workers.len()
+    /// Whether its user has said to ignore a column, by its header, its place, or the field that it is called like.
+    pub fn is_ignored(&self, column: usize) -> bool {
+        let header = self.simplified.get(column).map_or("", String::as_str);
+        let is_meant = |name: &String| {
+            *name == format!("#{}", column + 1) || (!header.is_empty() && simplified(name) == header)
         };
-        let may_be = |column: usize| {
-            let header = self.record.text(column);
-            (roles[column] == Role::Unknown || has_any(header, "email mail"))
-                && !names_others(header)
-                && !Field::Note.is_called(&self.simplified[column])
-        };
-        if self.layout.columns.contains_key(&Field::Name)
-            || self.matching(|it| roles[it] == Role::Name).iter().any(tells_apart)
-        {
-            return Vec::new();
-        }
-        self.matching(may_be).into_iter().filter(tells_apart).take(4).collect()
+        self.layout.ignore.iter().any(is_meant)
+            || self.layout.columns.iter().any(|(field, chosen)| chosen.is_empty() && field.is_called(header))
     }
 
     /// Where each field is.
@@ -128,6 +114,13 @@ impl<'a> Header<'a> {
                 [column] if columns.values().any(|&other| other == column) => {
                     return Err(problem(format!(
                         "the column {} is used twice",
+                        quoted(self.record.text(column))
+                    )));
+                }
+                [column] if self.is_ignored(column) => {
+                    return Err(problem(format!(
+                        "the column {} holds the {field}, and so is not ignored. If it does not, say which column \
+                         does, or that none does",
                         quoted(self.record.text(column))
                     )));
                 }
@@ -146,11 +139,6 @@ impl<'a> Header<'a> {
         }
         Ok(columns)
     }
-}
-
-/// The `ann.oak` of an email address, or all of any other text.
-pub(super) fn before_domain(text: &str) -> &str {
-    text.split_once('@').map_or(text, |(name, _)| name)
 }
 
 fn preferring(all: Vec<usize>, is_better: impl Fn(&usize) -> bool) -> Vec<usize> {

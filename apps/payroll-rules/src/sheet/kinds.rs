@@ -7,23 +7,28 @@ use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 
 use super::{
-    Field::{
-        Bonus, Deductions, Federal, FirstName, Garnishment, Gross, Hours, LastName, Limit, Medicare, Name,
-        Net, Note, Rate, Reimbursement, Retirement, Salary, Social, State,
-    },
-    Layout, Problem, Sheet, SheetError,
+    contents::{Problem, Row, Sheet, SheetError},
     export::unguarded,
-    field::{Form, NAMES},
+    field::{
+        Field::{
+            Bonus, Deductions, Federal, FirstName, Garnishment, Gross, Hours, LastName, Limit, Medicare,
+            Name, Net, Note, Rate, Reimbursement, Retirement, Salary, Social, State,
+        },
+        Form, Kind, NAMES,
+    },
     header::Header,
-    rows::Cells,
+    layout::Layout,
+    rows::{self, Cells},
+    table::Table,
 };
 use crate::{AMOUNT_LIMBS, Cents};
 
-const HIRE: Form = Form { required: Some(Salary), amounts: &[Limit], texts: &[] };
+const HIRE: Form = Form { kind: Kind::Hires, required: Some(Salary), amounts: &[Limit], texts: &[] };
 const NAMED_HIRE: Form = Form { texts: NAMES, ..HIRE };
-const REGULAR: Form = Form { required: Some(Bonus), amounts: &[], texts: &[] };
+const REGULAR: Form = Form { kind: Kind::Bonuses, required: Some(Bonus), amounts: &[], texts: &[] };
 /// Its bonus only says what part of the gross is one. That may be negative, so it is read apart.
 const ITEMISED: Form = Form {
+    kind: Kind::Items,
     required: Some(Net),
     amounts: &[Gross, Federal, State, Social, Medicare, Retirement, Garnishment, Deductions, Reimbursement],
     texts: &[Bonus, Hours, Rate, Note],
@@ -82,6 +87,30 @@ pub enum Amounts {
     Items(Items),
 }
 
+impl From<Cents> for Amounts {
+    fn from(bonus: Cents) -> Self {
+        Self::Bonus(bonus)
+    }
+}
+
+impl Amounts {
+    /// What it takes from the treasury, beside any salary.
+    pub fn beyond_salary(&self) -> Cents {
+        match self {
+            Self::Bonus(bonus) => *bonus,
+            Self::Items(items) => items.gross() + items.reimbursement,
+        }
+    }
+
+    /// How much of that is a bonus.
+    pub fn bonus(&self) -> Cents {
+        match self {
+            Self::Bonus(bonus) => *bonus,
+            Self::Items(items) => Cents(items.bonus_cents.try_into().unwrap_or(0)),
+        }
+    }
+}
+
 /// The lines of an itemised payment. Its gross is the sum of the first seven.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, TS)]
 #[serde(default)]
@@ -136,7 +165,7 @@ impl Layout {
     pub fn new_terms(&self, file: &[u8]) -> Result<Sheet<NewTerms>, SheetError> {
         let sheet = self.read(
             &self.open(file)?,
-            Form { required: None, amounts: &[Salary, Limit], texts: NAMES },
+            Form { kind: Kind::Terms, required: None, amounts: &[Salary, Limit], texts: NAMES },
             |cells| {
                 let [salary, limit] = [Salary, Limit].map(|field| cells.amounts.get(&field).copied());
                 Ok(NewTerms { salary, limit, name: Some(name(cells)).filter(|name| !name.is_empty()) })
@@ -173,25 +202,65 @@ impl Layout {
         if has(Bonus) && !ITEMISED.amounts.iter().any(|&field| has(field)) {
             let reason =
                 "with a column for the net, just that is paid: no salary is added, and nothing is withheld";
-            sheet.doubts.insert(0, Problem { line: table.parts().1.line, reason: reason.into() });
+            sheet.margins.doubts.insert(0, Problem { line: table.parts().1.line, reason: reason.into() });
         }
         Ok(sheet)
     }
 
     /// Reads the address alone, for a review of dismissals.
     pub fn leavers(&self, file: &[u8]) -> Result<Sheet<()>, SheetError> {
-        self.read(&self.open(file)?, Form::default(), |_| Ok(()))
+        self.read(
+            &self.open(file)?,
+            Form { kind: Kind::List, required: None, amounts: &[], texts: &[] },
+            |_| Ok(()),
+        )
     }
 
     /// Reads the address alone. No review follows, so what one would ask about is refused.
     pub fn workers(&self, file: &[u8]) -> Result<Vec<Address>, SheetError> {
-        let Sheet { rows, doubts, .. } = self.leavers(file)?;
-        if doubts.is_empty() {
-            Ok(rows.iter().map(|row| row.worker).collect())
-        } else {
-            Err(SheetError(doubts))
+        let Sheet { rows, unread, margins, .. } = self.leavers(file)?;
+        let unread = unread.iter().filter(|it| it.ignored_by.is_none()).map(|it| Problem {
+            line: it.cells[0].0,
+            reason: format!("the column {:?} is not read. Delete it, or say to ignore it", it.name),
+        });
+        let outside = margins.outside.into_iter();
+        let outside =
+            outside.map(|it| Problem { reason: format!("{} is not read. Delete it", it.reason), ..it });
+        match Vec::from_iter(unread.chain(outside).chain(margins.doubts)) {
+            none if none.is_empty() => Ok(rows.iter().map(|row| row.worker).collect()),
+            problems => Err(SheetError(problems)),
         }
     }
+
+    fn read<T>(
+        &self,
+        table: &Table,
+        form: Form,
+        value: impl Fn(&Cells) -> Result<T, String>,
+    ) -> Result<Sheet<T>, SheetError> {
+        let Sheet { rows: cells, unread, skipped, lines, margins } = rows::read(table, form, self)?;
+        let (mut rows, mut problems) = (Vec::new(), Vec::new());
+        for Row { line, worker, value: cells } in cells {
+            match value(&cells) {
+                Ok(value) => rows.push(Row { line, worker, value }),
+                Err(reason) => problems.push(Problem { line, reason }),
+            }
+        }
+        if !problems.is_empty() {
+            return Err(SheetError(problems));
+        }
+        Ok(Sheet { rows, unread, skipped, lines, margins })
+    }
+}
+
+/// [`Layout::hires`], for a file of which nothing is said.
+pub fn hires(file: &[u8]) -> Result<Sheet<Terms>, SheetError> {
+    Layout::default().hires(file)
+}
+
+/// [`Layout::bonuses`], for a file of which nothing is said.
+pub fn bonuses(file: &[u8]) -> Result<Sheet<Cents>, SheetError> {
+    Layout::default().bonuses(file)
 }
 
 fn terms(cells: &Cells) -> Terms {

@@ -1,40 +1,24 @@
 //! Accounts for each row of a table: it is a worker's, or a true total, or a harmless remark, or it is named.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::HashMap;
 
 use alloy_primitives::Address;
 
 use super::{
-    About, Field, Layout, Problem, Row, Sheet, SheetError, Time, Timing,
     amount::Notation,
+    columns::{Line, Role, Watch},
+    contents::{About, Margins, Problem, Row, Sheet, SheetError},
     cuts::Seam,
     export::unguarded,
-    field::Form,
-    header::{Header, before_domain},
-    remarks::sentence,
-    role::Role,
-    table::{Flaw, Record, Stands, Table, clipped, quoted},
+    field::{Field, Form},
+    layout::Layout,
+    reader::{Amounts, Objection, Reader, add, is_mixed_case},
+    table::{Record, Table, clipped, quoted},
     totals::{Sum, Sums, Total},
-    unused::{Line, MAX_DATE_COLUMNS, Objection, Watch},
-    used::is_mixed_case,
-    words::has_letter,
 };
-use crate::{AMOUNT_LIMBS, Cents};
+use crate::{AMOUNT_LIMBS, Cents, matching::has_letter};
 
 const MAX_PROBLEMS: usize = 10_000;
-/// Words cost far more to judge than numbers, so this bounds the time that a file takes.
-const MAX_PROSE_BYTES: usize = 6 << 20;
-/// A shorter cell costs as much.
-const LEAST_PROSE_BYTES: usize = 6;
-
-/// A field whose cell is empty is left out.
-pub(super) type Amounts = BTreeMap<Field, Cents>;
-
-pub(super) fn add(sums: &mut Amounts, amounts: &Amounts) {
-    for (&field, cents) in amounts {
-        sums.entry(field).or_default().0 += cents.0;
-    }
-}
 
 /// What a file says of one worker.
 pub(super) struct Cells<'a> {
@@ -58,21 +42,6 @@ impl Cells<'_> {
     }
 }
 
-/// How the rows of one table are read.
-pub(super) struct Reader<'a> {
-    pub header: &'a Record,
-    pub form: Form,
-    pub layout: &'a Layout,
-    pub columns: BTreeMap<Field, usize>,
-    /// Of each column, also of those that are used.
-    pub roles: Vec<Role>,
-    pub names: Vec<Vec<usize>>,
-    maybe_names: Vec<usize>,
-    pub notation: Notation,
-    /// In text, an unquoted `1,500.00` shows only by its extra cell. A workbook's rows end at their last value.
-    pub is_text: bool,
-}
-
 /// What has been read so far.
 #[derive(Default)]
 struct Tally<'a> {
@@ -81,27 +50,18 @@ struct Tally<'a> {
     /// Each worker's first line, and its place in `rows`.
     seen: HashMap<Address, (u64, usize)>,
     sums: Sums,
-    watches: Vec<Option<Watch>>,
+    watches: Vec<Watch<'a>>,
     seams: Vec<Seam<'a>>,
     problems: Vec<Problem>,
-    doubts: Vec<Problem>,
-    claims: Vec<(u64, String, Time)>,
-    prose_bytes: usize,
+    margins: Margins,
 }
 
 impl Tally<'_> {
     fn object(&mut self, line: u64, objection: Option<Objection>) {
         match objection {
             Some(Objection::Wrong(reason)) => self.problems.push(Problem { line, reason }),
-            Some(Objection::Doubt(reason)) if self.doubts.len() < MAX_PROBLEMS => {
-                self.doubts.push(Problem { line, reason });
-            }
-            // Beyond what anybody would read, one of each time is enough.
-            Some(Objection::Claim(place, time))
-                if self.claims.len() < MAX_PROBLEMS
-                    || self.claims[MAX_PROBLEMS - 1..].iter().all(|it| it.2 != time) =>
-            {
-                self.claims.push((line, place, time));
+            Some(Objection::Doubt(reason)) if self.margins.doubts.len() < MAX_PROBLEMS => {
+                self.margins.doubts.push(Problem { line, reason });
             }
             _ => {}
         }
@@ -134,29 +94,15 @@ pub(super) fn read<'a>(
         return Err(Problem { line: record.line, reason }.into());
     }
     let (body, below) = body.split_at(reader.footer(body));
-    let watches =
-        Watch::each(header, &reader.roles, |column| reader.columns.values().any(|&it| it == column));
-    let seams = if table.separator == Some(',') { Seam::all(&reader, &watches, body) } else { Vec::new() };
+    let watches = Watch::each(header, &reader.roles);
+    let seams = if table.separator == Some(',') { Seam::all(&reader, body) } else { Vec::new() };
     let mut tally = Tally { watches, seams, ..Tally::default() };
     let mut skipped = reader.read_body(body, &mut tally);
+    let Tally { rows, lines, watches, sums, mut problems, mut margins, .. } = tally;
 
-    let mut top = header.line;
-    for record in above.iter().rev().chain(below).filter(|it| !it.is_hidden) {
-        let is_stacked = record.last_line(reader.is_text) + 1 == top;
-        top = if is_stacked { record.line } else { 0 };
-        let objection = is_stacked.then(|| reader.judge_upper_header(record)).flatten();
-        tally.object(record.line, objection.or_else(|| reader.judge_remark(record, &tally.sums)));
-    }
-    reader.judge_chosen_headers().for_each(|it| tally.object(header.line, Some(it)));
-    let beside = reader.titles_beside_header(body);
-    beside.iter().for_each(|it| tally.object(header.line, reader.judge_words(it, quoted(it))));
-    for aside in &table.asides {
-        let is_on_worker = tally.lines.binary_search_by_key(&aside.line, |it| it.line).is_ok();
-        tally.object(aside.line, reader.judge_aside(aside, is_on_worker));
-    }
-    let tab = table.tab.as_deref().map(|it| clipped(it, 100));
-    tally.object(1, tab.and_then(|it| reader.judge_words(it, format!("the sheet's name {}", quoted(it)))));
-    let Tally { rows, lines, watches, mut problems, mut doubts, claims, .. } = tally;
+    let (empty, filled): (Vec<_>, Vec<_>) = watches.into_iter().partition(Watch::is_empty);
+    let bare_headers = empty.iter().filter(|it| it.role == Role::Unknown).map(Watch::header);
+    problems.extend(reader.read_margins(table, below, bare_headers, &sums, &mut margins));
     if !problems.is_empty() {
         problems.sort_by_key(|it| it.line);
         return Err(SheetError(problems));
@@ -164,74 +110,19 @@ pub(super) fn read<'a>(
     if rows.is_empty() {
         return Err(Problem { line: header.line, reason: "there is a header but no worker".into() }.into());
     }
-    doubts.extend(watches.iter().flatten().filter_map(|it| it.unanswered(lines.iter().map(|row| row.line))));
-    doubts.extend(watches.iter().flatten().filter_map(|it| it.peers.doubt(&it.column.name)));
-    let apart = Vec::from_iter(watches.iter().flatten().filter_map(|it| it.set_apart(lines.len())));
-    let doubted = BTreeSet::from_iter(doubts.iter().map(|it| it.line));
-    doubts.extend(apart.into_iter().filter(|it| !doubted.contains(&it.line)));
-    let refrains = watches.iter().flatten().filter_map(|it| it.refrain(lines.len())).collect();
-    let odd_dates = watches.iter().flatten().flat_map(|it| it.odd_dates(lines.len())).collect();
-    let mut unread = Vec::from_iter(watches.iter().flatten().filter_map(Watch::unread));
-    let watches = watches.into_iter().flatten().filter(|it| it.has_header || !it.column.numbers.is_empty());
-    let mut remarks: Vec<_> = above.iter().chain(below).map(|it| (it.line, sentence(it))).collect();
-    skipped.extend(remarks.iter().map(|(line, _)| line));
+    skipped.extend(above.iter().chain(below).map(|it| it.line));
     skipped.sort_unstable();
-    unread.extend(
-        remarks
-            .iter()
-            .map(|(line, text)| Problem { line: *line, reason: format!("{:?}", clipped(text, 200)) }),
-    );
-    let asides = table.asides.iter().filter(|it| it.stands != Stands::OnOtherSheet);
-    unread.extend(asides.map(|it| Problem { line: it.line, reason: it.place() }));
-    let boxes = table.asides.iter().filter(|it| matches!(it.stands, Stands::InBox | Stands::InMargin));
-    remarks.extend(
-        boxes.map(|it| (it.line, it.text.clone())).chain(beside.iter().map(|&it| (header.line, it.into()))),
-    );
-    unread.sort_by_key(|it| it.line);
-    doubts.sort_by_key(|it| it.line);
-    let timing = Timing { tab: tab.map(String::from), refrains, odd_dates, claims, period: None };
-    Ok(Sheet {
-        rows,
-        unused: watches.map(|it| it.column).collect(),
-        skipped,
-        lines,
-        remarks,
-        doubts,
-        unread,
-        timing,
-    })
+    margins.descriptive = filled.iter().filter(|it| it.only_describes()).map(Watch::name).collect();
+    let unread = filled.into_iter().filter_map(|it| it.unread(form.kind)).collect();
+    Ok(Sheet { rows, unread, skipped, lines, margins })
 }
 
 impl<'a> Reader<'a> {
-    fn new(table: &'a Table, form: Form, layout: &'a Layout) -> Result<Self, Problem> {
-        let (_, header, body) = table.parts();
-        let named = Header::new(header, layout);
-        let (columns, names) = (named.columns(body, form)?, named.name_columns());
-        let amounts = columns.iter().filter(|(field, _)| form.is_amount(**field));
-        let amounts = amounts.flat_map(|(_, &column)| body.iter().map(move |record| record.text(column)));
-        let notation = Notation::of(table.separator, amounts);
-        let width = body.iter().chain([header]).map(Record::width).max().unwrap_or(0);
-        let mut roles: Vec<_> = (0..width).map(|column| Role::of(header.text(column))).collect();
-        names.iter().flatten().for_each(|&column| roles[column] = Role::Name);
-        let maybe_names = named.maybe_name_columns(body, &roles);
-        Ok(Self {
-            header,
-            form,
-            layout,
-            columns,
-            roles,
-            names,
-            maybe_names,
-            notation,
-            is_text: table.separator.is_some(),
-        })
-    }
-
     /// Gives the lines that are no worker's.
     fn read_body(&self, body: &'a [Record], tally: &mut Tally<'a>) -> Vec<u64> {
         let (mut skipped, mut last_worker, mut bare_total) = (Vec::new(), None, None);
-        let maybe_worker = |record| {
-            let text = quoted(&sentence(record));
+        let maybe_worker = |record: &Record| {
+            let text = quoted(&record.sentence(" "));
             Some(Objection::Doubt(format!(
                 "{text} is taken for a total, but may be a worker whose address is missing"
             )))
@@ -248,11 +139,10 @@ impl<'a> Reader<'a> {
                 Ok(Some(total)) => {
                     skipped.push(line);
                     if tally.sums.section.workers > 0 {
-                        let mut labels = record.filled().map(|it| it.1).filter(|it| has_letter(it)).take(4);
-                        tally.object(
-                            line,
-                            labels.find_map(|it| self.judge_words(clipped(it, 60), quoted(it))),
-                        );
+                        let labels = record.filled().map(|it| it.1).filter(|it| has_letter(it)).take(4);
+                        labels.for_each(|it| {
+                            self.read_title(line, clipped(it, 60), quoted(it), &mut tally.margins)
+                        });
                     }
                     tally.sums.section = Sum::default();
                     bare_total = (total == Total::Bare).then_some(record);
@@ -313,57 +203,27 @@ impl<'a> Reader<'a> {
     }
 
     /// Accounts for the cells of a worker's line that give no field.
-    fn look_around(&self, record: &Record, amounts: &Amounts, tally: &mut Tally) -> Result<About, String> {
-        let (line, mut dates) = (record.line, Vec::new());
-        let context = Line {
-            number: line,
-            address: record.text(self.columns[&Field::Address]),
-            // A line of new terms may have none, as a leaver's in a list of staff.
-            has_amounts: self.form.required.is_some() || !amounts.is_empty(),
-            has_salary: amounts.get(&Field::Salary).is_some_and(|it| it.0 != 0),
-            amounts,
-            notation: self.notation,
-            wants_doubts: tally.doubts.len() < MAX_PROBLEMS,
-        };
-        for (column, cell) in record.cells.iter().flatten().enumerate() {
-            let Some(watch) = &mut tally.watches[column] else { continue };
-            if cell.flaw == Some(Flaw::Covered) {
-                watch.peers.count_covered();
-            }
-            if cell.text.is_empty() {
-                continue;
-            }
-            if let Some(dated) = watch.dated(&cell.text).filter(|_| dates.len() < MAX_DATE_COLUMNS) {
-                dates.push((dated, clipped(&cell.text, 80).into()));
-            }
-            let is_prose = matches!(watch.role, Role::Unknown | Role::Quantity) && has_letter(&cell.text);
-            let read_before = tally.prose_bytes;
-            tally.prose_bytes +=
-                if is_prose { clipped(&cell.text, 300).len().max(LEAST_PROSE_BYTES) } else { 0 };
-            let objection = match is_prose && tally.prose_bytes > MAX_PROSE_BYTES {
-                true if read_before > MAX_PROSE_BYTES => None,
-                true => Some(Objection::Doubt(
-                    "the unused columns have too much text, so it was not read from here on".into(),
-                )),
-                false => watch.see(cell, &context),
-            };
-            tally.unless_wrong(line, objection)?;
-        }
-        tally.object(line, self.doubt_fields(record).map(Objection::Doubt));
+    fn look_around(
+        &self,
+        record: &'a Record,
+        amounts: &Amounts,
+        tally: &mut Tally<'a>,
+    ) -> Result<About, String> {
+        let address = record.text(self.columns[&Field::Address]);
         let name = |parts: &Vec<usize>| {
             let parts = parts.iter().map(|&column| record.cell(column).filter(|it| it.has_value()));
             unguarded(Vec::from_iter(parts.flatten().map(|it| clipped(&it.text, 200))).join(" ").trim())
         };
-        let address = record.text(self.columns[&Field::Address]);
-        Ok(About {
+        let mut about = About {
             names: self.names.iter().map(name).filter(|it| !it.is_empty()).collect(),
-            maybe_names: self
-                .maybe_names
-                .iter()
-                .map(|&it| clipped(before_domain(record.text(it)), 60).into())
-                .collect(),
-            dates: dates.into(),
             has_checksum: is_mixed_case(address) || Address::parse_checksummed(address, None).is_ok(),
-        })
+            ..About::default()
+        };
+        let line = Line { number: record.line, index: tally.lines.len(), amounts, notation: self.notation };
+        for (watch, cell) in tally.watches.iter_mut().zip(record.cells.iter().flatten()) {
+            watch.see(cell, &line, &mut about)?;
+        }
+        tally.object(record.line, self.doubt_fields(record).map(Objection::Doubt));
+        Ok(about)
     }
 }

@@ -38,10 +38,10 @@ impl Aside {
     /// Names it in a message.
     pub fn place(&self) -> String {
         match self.stands {
-            Stands::InComment => format!("the comment {}", quoted(&self.text)),
-            Stands::InBox => format!("the text box {}", quoted(&self.text)),
+            Stands::InComment => format!("the comment {:?}", self.text),
+            Stands::InBox => format!("the text box {:?}", self.text),
             Stands::InMargin => format!("{} in the margin of its pages", quoted(&self.text)),
-            Stands::OnOtherSheet => format!("{} on another sheet", quoted(&self.text)),
+            Stands::OnOtherSheet => format!("the other sheet {}", quoted(&self.text)),
         }
     }
 }
@@ -166,6 +166,11 @@ impl Record {
     /// The column and the text of each cell that shows something.
     pub fn filled(&self) -> impl Iterator<Item = (usize, &str)> {
         self.texts().enumerate().filter(|(_, text)| !text.is_empty())
+    }
+
+    /// All that it shows, as one text.
+    pub fn sentence(&self, between: &str) -> String {
+        Vec::from_iter(self.filled().take(20).map(|(_, text)| clipped(text, 300))).join(between)
     }
 
     pub fn is_blank(&self) -> bool {

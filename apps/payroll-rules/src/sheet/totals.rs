@@ -1,12 +1,13 @@
 //! Rows of totals. Each checks the file: if it differs, a worker's line was lost or is misread.
 
 use super::{
-    Field,
-    role::Role,
-    rows::{Amounts, Reader, add},
+    amount::is_written_as_money,
+    columns::Role,
+    field::Field,
+    reader::{Amounts, Reader, add},
     table::{Record, quoted},
-    words::{has_any, has_letter, is_among, is_written_as_money, words},
 };
+use crate::matching::{has_any, has_letter, is_among, words};
 
 const TOTALS: &str = "total totals subtotal subtotals";
 const HEADS: &str = "employees workers staff people count headcount records lines rows payments payees";
@@ -108,7 +109,7 @@ impl Reader<'_> {
         let is_sum = |column, text: &str| {
             self.columns.iter().any(|(field, &at)| at == column && field.is_number())
                 || is_written_as_money(text)
-                || matches!(self.roles[column], Role::Salary | Role::Quantity)
+                || (matches!(self.roles[column], Role::Salary | Role::Ignored) && !has_letter(text))
         };
         let Some((place, label)) = label else {
             let is_bare = record.filled().all(|(column, text)| {
@@ -123,7 +124,7 @@ impl Reader<'_> {
         let is_above = |text: &str| above.is_some_and(|it| it.filled().take(50).any(|(_, it)| it == text));
         let is_impersonal = |(column, text): (usize, &str)| match self.roles[column] {
             _ if column == place || is_sum(column, text) => true,
-            Role::Label if !has_letter(text) => {
+            Role::Identifier if !has_letter(text) => {
                 sums.counts(text) || above.is_some_and(|it| it.text(column) == text)
             }
             Role::Name => {

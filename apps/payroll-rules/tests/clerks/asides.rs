@@ -1,39 +1,36 @@
 //! What a workbook says outside its cells, and what its colours hide.
 
 use rust_xlsxwriter::{Color, ConditionalFormatFormula, Format, Note, Shape, Workbook};
-use veilpay_payroll_rules::Verdict::*;
+use veilpay_payroll_rules::{Verdict::*, sheet::Layout};
 
 use crate::{
     addressed,
     formats::{bonus, bonuses},
-    pay_bytes,
+    pay_as, pay_bytes,
 };
 
 #[test]
 fn comments_text_boxes_and_margins_are_read() {
     let comment = |row, text| bonuses(|it| it.insert_note(row, 1, &Note::new(text).set_author("Dee Ash")));
-    comment(1, "Pay half only").is(NeedsYes, "line 2: the comment \"Pay half only\"");
-    comment(1, "DO NOT PAY:\nsee HR").is(NeedsYes, "DO NOT PAY");
+    comment(1, "Trade show").is(NeedsYes, "Trade show");
+    comment(0, "DO NOT PAY:\nsee HR").is(NeedsYes, "DO NOT PAY");
     bonuses(|it| Ok(it.set_header("&CPayroll for December 2026"))).is(NeedsYes, "another period");
-    comment(0, "in EUR").is(NeedsYes, "count as dollars");
-    comment(1, "Trade show").is(Clean, "the comment \"Trade show\"");
     for (text, verdict) in [("All amounts in euros", NeedsYes), ("Made Up Mill", Clean)] {
-        bonuses(|it| it.insert_shape(1, 4, &Shape::textbox().set_text(text))).is(verdict, text);
+        bonuses(|it| it.insert_shape(1, 4, &Shape::textbox().set_text(text))).is(NeedsYes, text);
         bonuses(|it| Ok(it.set_header(format!("&L&D&C&12{text}")).set_footer("&RPage &P of &N")))
             .is(verdict, text);
     }
 }
 
 #[test]
-fn a_cover_sheet_can_name_the_currency() {
-    for (row, verdict) in [(["Currency", "CAD"], NeedsYes), (["EUR", "1.10"], Clean)] {
-        let mut book = Workbook::new();
-        book.add_worksheet().write_row(0, 0, row).unwrap();
-        book.add_worksheet()
-            .write_row_matrix(0, 0, [["address", "bonus"], [&addressed("ANN"), "5.00"]])
-            .unwrap();
-        pay_bytes(&book.save_to_buffer().unwrap()).is(verdict, "$5.00");
-    }
+fn another_sheet_needs_a_yes_unless_the_clerk_has_chosen_one() {
+    let mut book = Workbook::new();
+    book.add_worksheet().write_row(0, 0, ["Ann Oak", "half"]).unwrap();
+    book.add_worksheet().write_row_matrix(0, 0, [["address", "bonus"], [&addressed("ANN"), "5.00"]]).unwrap();
+    book.add_worksheet();
+    let file = book.save_to_buffer().unwrap();
+    pay_bytes(&file).is(NeedsYes, "the other sheet \"Sheet1: Ann Oak half\"");
+    pay_as(&Layout { sheet: Some("Sheet2".into()), ..Layout::default() }, &file).is(Clean, "$5.00");
 }
 
 #[test]

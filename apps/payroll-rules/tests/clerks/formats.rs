@@ -144,7 +144,6 @@ fn a_workbook_gets_the_questions_that_its_text_gets() {
     for (header, number, code, shown) in [
         ("Period", 46_357, "mmm\\-yyyy", "Dec-2026"),
         ("Period End", 46_418, "m/d/yy h:mm AM/PM", "1/31/27 12:00 AM"),
-        ("Cell Phone", 50, "\"$\"#,##0.00", "$50.00"),
     ] {
         let outcome =
             pay_bytes(&book(&["bonus", header], |it| it.write_with_format(1, 2, number, &coded(code))));
@@ -152,7 +151,7 @@ fn a_workbook_gets_the_questions_that_its_text_gets() {
         outcome.is(NeedsYes, "line 2");
     }
     pay_bytes(&book(&["bonus", "Commission"], |it| it.write(1, 2, Formula::new("=400*2"))))
-        .is(NeedsYes, "Commission");
+        .is(Refused, "Commission");
 }
 
 #[test]
@@ -184,5 +183,5 @@ fn a_small_file_cannot_cause_much_work() {
     let lines: String = (0..20_000).map(|it| format!("0x{it:040x},1.00,7\n")).collect();
     let sheet =
         Layout::default().bonuses(format!("address,bonus,{}\n{lines}", "É".repeat(500_000)).as_bytes());
-    assert_eq!(sheet.unwrap().unused[0].name, "É".repeat(100));
+    assert_eq!(sheet.unwrap().unread[0].name, "É".repeat(100));
 }

@@ -1,13 +1,12 @@
-//! Files as clerks save and spoil them. Each cell is used, or is harmless, or stops the command and is named.
+//! Files as clerks save and spoil them. Each cell is read, or is harmless, or stops the command and is named.
 
 mod asides;
+mod columns;
 mod formats;
 mod people;
 mod spoiled;
-mod statements;
 mod tables;
-mod units;
-mod wordings;
+mod titles;
 mod xlsx;
 
 use alloy_primitives::Address;
@@ -73,12 +72,12 @@ fn pay_as(layout: &Layout, file: &[u8]) -> Outcome {
     Outcome::of(layout.payments(file).map(|sheet| {
         let mut facts = firm(&Vec::from_iter(sheet.rows.iter().map(|row| row.worker)));
         facts.includes_salary = matches!(sheet.rows[0].value.amounts, Amounts::Bonus(_));
-        let amounts = sheet.rows.iter().map(|row| match row.value.amounts {
-            Amounts::Bonus(bonus) => bonus,
-            Amounts::Items(items) => items.gross() + items.reimbursement,
-        });
-        review_pay(&sheet.with_values(amounts), &facts)
+        review_pay(&sheet.with_values(sheet.rows.iter().map(|row| row.value.amounts)), &facts)
     }))
+}
+
+fn ignoring(headers: &[&str]) -> Layout {
+    Layout { ignore: headers.iter().map(|&it| it.into()).collect(), ..Layout::default() }
 }
 
 fn pay_bytes(file: &[u8]) -> Outcome {

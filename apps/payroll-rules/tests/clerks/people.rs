@@ -30,6 +30,7 @@ fn each_column_of_names_is_held_against_the_address() {
         "name,address,bonus\nAnn M. Oak,BOB,900",
         "name,address,bonus\nDee Ash,BOB,900",
         "Payee,address,bonus\nOak,BOB,900",
+        "name,address,bonus\nBob Elm (half),BOB,900",
     ] {
         pay(file).is(NeedsYes, "but is called");
     }
@@ -69,9 +70,9 @@ fn a_newcomer_is_held_against_the_staff() {
 }
 
 #[test]
-fn a_new_address_without_a_checksum_is_named() {
+fn a_new_address_without_a_checksum_needs_a_yes() {
     let typed = address(4).to_string().to_lowercase();
-    hire(&format!("address,salary\n{typed},3000")).is(Clean, "has no checksum");
+    hire(&format!("address,salary\n{typed},3000")).is(NeedsYes, "has no checksum");
     hire(&format!("address,salary\nANN,4000\nBOB,3000\n{typed},3000")).is(NeedsYes, "has no checksum");
     assert!(!hire("address,salary\nDEE,3000").1.contains("checksum"));
 }
@@ -121,4 +122,54 @@ fn every_kind_of_pay_is_held_against_the_workers_own_salary() {
     pay("address,salary,gross,federal,net\nANN,4000,4000,500,3500").is(Clean, "Total     $4,000.00");
     off_cycle("address,Salary (USD),bonus\nANN,4600.00,100").is(Refused, "has a salary of $4,000.00");
     off_cycle("address,salary,bonus\nBOB,3600.00,0").is(Refused, "was paid a salary of $3,000.00");
+}
+
+#[test]
+fn huge_pay_to_a_worker_without_a_salary_needs_a_yes_though_it_is_its_own_median() {
+    let hourly = |file: &str| {
+        let sheet = Layout::default().payments(addressed(file).as_bytes()).unwrap();
+        let mut facts = firm(&Vec::from_iter(sheet.rows.iter().map(|it| it.worker)));
+        facts.staff.iter_mut().for_each(|it| it.salary = Some(Cents(0)));
+        facts.includes_salary = false;
+        Outcome::of(Ok(review_pay(&sheet.with_values(sheet.rows.iter().map(|it| it.value.amounts)), &facts)))
+    };
+    hourly("address,bonus\nANN,150000").is(NeedsYes, "gets $150,000.00");
+    hourly("address,net\nANN,15000\nBOB,15000").is(NeedsYes, "gets $15,000.00");
+    hourly("address,net\nANN,150000\nBOB,160000\nCYD,170000").is(NeedsYes, "gets $150,000.00");
+    hourly("address,net\nANN,9000").is(Clean, "$9,000.00");
+    hourly("address,net\nANN,15000\nBOB,16000\nCYD,17000").is(Clean, "$48,000.00");
+}
+
+#[test]
+fn of_itemised_pay_only_the_bonus_is_called_one() {
+    let sheet = Layout::default()
+        .payments(addressed("address,gross,federal,net,bonus\nANN,900,100,800,50").as_bytes());
+    let sheet = sheet.map(|it| it.with_values(it.rows.iter().map(|it| it.value.amounts))).unwrap();
+    let review = review_pay(&sheet, &PayFacts { includes_salary: false, ..firm(&[address(0)]) });
+    let summary = serde_json::to_value(review.summary).unwrap();
+    assert_eq!(["bonuses", "itemised", "total"].map(|it| &summary[it]), ["50.00", "850.00", "900.00"]);
+}
+
+#[test]
+fn a_worker_who_may_have_had_the_pay_at_another_address_needs_a_yes() {
+    let rows = sheet::bonuses(addressed("address,bonus\nDEE,0").as_bytes()).unwrap().rows;
+    for (name, has_left, is_new, is_doubted) in [
+        ("Bob Elm", true, false, true),
+        ("Bobby Elm", true, true, true),
+        ("", true, true, true),
+        ("Bob Elm", false, true, true),
+        ("Bob Elm", false, false, false),
+        ("Dee Elm", true, true, false),
+    ] {
+        let members = [
+            Member { worker: address(1), is_employed: !has_left, has_this_pay: true, is_new: false },
+            Member { worker: address(4), is_employed: true, has_this_pay: false, is_new },
+        ];
+        let names = [(address(1), "Bob Elm".into()), (address(4), name.into())].into();
+        assert_eq!(
+            second_wallets(&rows, &members, &names).is_some(),
+            is_doubted,
+            "{name} {has_left} {is_new}"
+        );
+    }
 }

@@ -29,7 +29,7 @@ struct File {
 }
 
 fn files() -> impl Strategy<Value = File> {
-    let others = vec!["Employee ID", "Department", "Period End", "Currency", "Notes", "Salary"];
+    let others = vec!["Employee ID", "Department", "Period End", "Currency", "Job title", "Salary"];
     let header = subsequence(others, 0..=6).prop_map(|it| [vec!["Name", "Wallet", "Bonus"], it].concat());
     let bonus = prop_oneof![Just(0), (1..3000_u64).prop_map(|it| it * 100), 1..300_000_u64];
     let workers = (subsequence(vec![0, 1, 2, 3], 2..=4).prop_shuffle(), prop::array::uniform4(bonus));

@@ -149,6 +149,11 @@ export function officeOf(session: Session, reader: LocalAccount) {
       )
       return { ...plan, problems: problemsOf(plan.problems) }
     },
+    /** Has the firm keep what a clerk has settled for a file, for all its clerks. */
+    remember: (choices: rust.Choices, watch: Watch) =>
+      answer<null>(() => wasm.remember(hostOf(keys, watch), session.firm, JSON.stringify(choices))),
+    unignore: (header: string, watch: Watch) =>
+      answer<boolean>(() => wasm.unignore(hostOf(keys, watch), session.firm, header)),
   }
 }
 

@@ -1,7 +1,7 @@
 /** Who gets what a firm with a token withholds. */
 
 import { readNewest } from '@veilpay/sdk'
-import { type Address, isAddressEqual, parseAbi } from 'viem'
+import { type Address, getAddress, isAddressEqual, parseAbi } from 'viem'
 import { parseRecipient } from '../format.ts'
 import type { Session, Visitor } from '../session.ts'
 import { purseOf, refuseSample } from './accounts.ts'
@@ -17,7 +17,12 @@ export const readPayees = ({ ledger, firm: address }: Session): Promise<readonly
 /** An empty field stands for the employer. */
 export const parsePayees = (employer: Visitor, typed: readonly string[]): Address[] =>
   WITHHELD.map((_, i) => {
-    const payee = parseRecipient(typed[i]?.trim() || employer.address, "the payee's address")
+    const text = typed[i]?.trim() || getAddress(employer.address)
+    const payee = parseRecipient(text, "the payee's address")
+    if (text !== payee)
+      throw new Error(
+        `${text} has no checksum, so a wrong character in it would lose the money. Copy it from its owner's wallet, or compare each character and enter it as ${payee}.`,
+      )
     refuseSample(employer, payee)
     return payee
   })

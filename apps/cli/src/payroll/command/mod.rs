@@ -209,6 +209,7 @@ impl Command {
                 | N::UseToken { at, .. }
                 | N::Terms { at, .. }
                 | N::DismissFile { at, .. }
+                | N::Unignore { at, .. }
                 | N::Name { at, .. }
                 | N::CorrectMove { at, .. }
                 | N::Sponsor { at, .. }

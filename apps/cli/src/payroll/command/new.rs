@@ -7,7 +7,7 @@ use veilpay_protocol::Address;
 
 use super::options::{OfficerArgs, PayeeArgs, YearArg};
 use crate::{
-    money_arg::{checksummed, micros, recipient},
+    money_arg::{checksummed, micros, payee},
     payroll::{file::FileArgs, party::AtFirm, periods::Selection, review::ReviewArgs},
 };
 
@@ -40,7 +40,7 @@ pub enum NewCommand {
         #[arg(value_name = "DOLLARS", value_parser = micros)]
         amount: Micros,
         /// The recipient [default: the employer]
-        #[arg(long, value_name = "ADDRESS", value_parser = recipient)]
+        #[arg(long, value_name = "ADDRESS", value_parser = payee)]
         to: Option<Address>,
         /// Any text that you have not used before. A command that is run again with it moves nothing more. Only an amount of 0 needs none
         #[arg(long, value_name = "TEXT", value_parser = clap::builder::NonEmptyStringValueParser::new())]
@@ -101,6 +101,13 @@ pub enum NewCommand {
         file: FileArgs,
         #[command(flatten)]
         review: ReviewArgs,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Have a column that the firm ignores stop its files again
+    Unignore {
+        /// Such as Notes
+        header: String,
         #[command(flatten)]
         at: AtFirm,
     },

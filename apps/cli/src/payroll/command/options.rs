@@ -8,7 +8,7 @@ use veilpay_payroll::{
 };
 use veilpay_protocol::Address;
 
-use crate::{exit::Exit, money_arg::recipient, payroll::party::AtFirm};
+use crate::{exit::Exit, money_arg::payee, payroll::party::AtFirm};
 
 pub(super) const FIRST_RELEASE: &str = "Only for a firm of the first release";
 const PAYEES: &str = "Who gets what a firm with a token withholds. At first it is the employer";
@@ -17,22 +17,22 @@ const PAYEES: &str = "Who gets what a firm with a token withholds. At first it i
 #[group(id = "payees")]
 pub struct PayeeArgs {
     /// For federal tax
-    #[arg(help_heading = PAYEES, long, value_name = "ADDRESS", value_parser = recipient)]
+    #[arg(help_heading = PAYEES, long, value_name = "ADDRESS", value_parser = payee)]
     federal_to: Option<Address>,
     /// For state tax
-    #[arg(help_heading = PAYEES, long, value_name = "ADDRESS", value_parser = recipient)]
+    #[arg(help_heading = PAYEES, long, value_name = "ADDRESS", value_parser = payee)]
     state_to: Option<Address>,
     /// For social security
-    #[arg(help_heading = PAYEES, long, value_name = "ADDRESS", value_parser = recipient)]
+    #[arg(help_heading = PAYEES, long, value_name = "ADDRESS", value_parser = payee)]
     social_to: Option<Address>,
     /// For retirement savings
-    #[arg(help_heading = PAYEES, long, value_name = "ADDRESS", value_parser = recipient)]
+    #[arg(help_heading = PAYEES, long, value_name = "ADDRESS", value_parser = payee)]
     retirement_to: Option<Address>,
     /// For all garnishments
-    #[arg(help_heading = PAYEES, long, value_name = "ADDRESS", value_parser = recipient)]
+    #[arg(help_heading = PAYEES, long, value_name = "ADDRESS", value_parser = payee)]
     garnishment_to: Option<Address>,
     /// For all other deductions
-    #[arg(help_heading = PAYEES, long, value_name = "ADDRESS", value_parser = recipient)]
+    #[arg(help_heading = PAYEES, long, value_name = "ADDRESS", value_parser = payee)]
     deductions_to: Option<Address>,
 }
 

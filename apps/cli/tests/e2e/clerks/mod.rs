@@ -2,6 +2,7 @@
 
 mod advances;
 mod attacks;
+mod bureau;
 mod debtors;
 mod figures;
 mod forecasts;

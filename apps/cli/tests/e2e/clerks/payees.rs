@@ -55,3 +55,23 @@ async fn a_line_that_only_one_worker_has_waits_and_the_other_lines_do_not() {
         assert_eq!(desk.tokens("state").await["balance"], of_state, "{period}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_employer_is_told_of_a_tax_that_waits() {
+    let (desk, _) = Desk::backed().await;
+    let [ann, bob, state] = ["ann", "bob", "state"].map(|name| desk.party(name));
+    let typed = desk.line("boss", &format!("payroll payees --state-to {state:#x}"));
+    super::veilpay(desk.dir(), &typed).await.failed(2, "no checksum");
+    for line in ["fund 19000", "hire staff.csv", &format!("payees --state-to {state}")] {
+        desk.boss(line).await.succeeded();
+    }
+    for (period, bobs, waits) in [("2027-01", 0, true), ("2027-02", 5, false)] {
+        desk.write("pay.csv", format!("address,net,state\n{ann},700,80\n{bob},500,{bobs}\n"));
+        for command in [&format!("pay pay.csv --period {period}"), "totals", "treasury", "show"] {
+            let ran = super::veilpay(desk.dir(), &desk.line("boss", &format!("payroll {command}"))).await;
+            let said = format!("{}{}", ran.stderr, ran.stdout);
+            assert_eq!(said.contains("Any state tax"), waits, "{command}: {said}");
+            ran.succeeded();
+        }
+    }
+}

@@ -3,11 +3,21 @@
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use super::{
-    Book,
     package::{Error, Node, Package, Tag, damaged},
-    strings::{Runs, unescaped},
+    strings::{Runs, Strings, unescaped},
+    styles::Styles,
 };
 use crate::sheet::table::{Cell, Flaw, Held, MAX_CELLS, MAX_COLUMNS, MAX_ROWS, Record, clipped};
+
+/// What all sheets of a workbook share.
+#[derive(Default)]
+pub(super) struct Book {
+    pub strings: Strings,
+    pub styles: Styles,
+    pub counts_from_1904: bool,
+    /// Libraries that write formulas store a zero for each, and leave the real values to whoever opens the file.
+    pub asks_to_be_calculated: bool,
+}
 
 /// Of all texts and number formats, counted for each cell, since many cells can share a long one.
 const MAX_SHOWN_BYTES: usize = 96 << 20;

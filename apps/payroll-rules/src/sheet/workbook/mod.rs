@@ -1,39 +1,21 @@
 //! Reads the sheets of an `.xlsx` workbook as a spreadsheet program shows them.
 
-mod asides;
 mod cells;
+mod comments;
 mod format;
+mod links;
 mod package;
 mod strings;
 mod styles;
 
-use std::collections::BTreeMap;
-
 use self::{
-    cells::Room,
+    cells::{Book, Room},
+    links::{MAX_LINKS, links},
     package::{Error, Node, Package, at_most, damaged},
     strings::Strings,
     styles::Styles,
 };
 use super::table::Tab;
-
-/// Of tabs, and of the parts that one part refers to.
-const MAX_LINKS: usize = 10_000;
-
-/// What all sheets of a workbook share.
-#[derive(Default)]
-struct Book {
-    strings: Strings,
-    styles: Styles,
-    counts_from_1904: bool,
-    /// Libraries that write formulas store a zero for each, and leave the real values to whoever opens the file.
-    asks_to_be_calculated: bool,
-}
-
-struct Link {
-    kind: String,
-    path: String,
-}
 
 /// Each sheet that is not hidden.
 pub(super) fn sheets(file: &[u8]) -> Result<Vec<Tab>, Error> {
@@ -66,40 +48,16 @@ pub(super) fn sheets(file: &[u8]) -> Result<Vec<Tab>, Error> {
     if let Some(path) = styles {
         book.styles = Styles::read(&mut package, &path)?;
     }
-    let (mut room, mut asides_left, mut sheets) = (Room::default(), asides::MAX_ASIDES, Vec::new());
+    let (mut room, mut asides_left, mut sheets) = (Room::default(), comments::MAX_ASIDES, Vec::new());
     for (name, id) in tabs {
         let link = links.get(&id).ok_or_else(|| damaged("a sheet is missing"))?;
         if link.kind == "worksheet" {
             let (records, margins) = cells::records(&mut package, &link.path, &book, &mut room)?;
-            let mut asides = asides::read(&mut package, &link.path, asides_left)?;
+            let mut asides = comments::read(&mut package, &link.path, asides_left)?;
             asides_left -= asides.len();
-            asides.extend(asides::of_margins(&margins));
+            asides.extend(comments::of_margins(&margins));
             sheets.push(Tab { name, records, asides });
         }
     }
     Ok(sheets)
-}
-
-/// The parts that the part at `path` refers to, by their ids.
-fn links(package: &mut Package, path: &str) -> Result<BTreeMap<String, Link>, Error> {
-    let (folder, name) = path.rsplit_once('/').unwrap_or(("", path));
-    let (list, mut links) = (format!("{folder}/_rels/{name}.rels"), BTreeMap::new());
-    // Each link holds a copy of the folder.
-    at_most(folder.len(), 255)?;
-    if package.has(&list) {
-        package.walk(&list, |node| {
-            if let Node::Open("Relationship", tag) = node {
-                let [id, kind, to] = tag.get_each(["Id", "Type", "Target"])?.map(Option::unwrap_or_default);
-                let is_whole = to.starts_with('/') || to.starts_with("xl/");
-                let path = match to.strip_prefix("../") {
-                    _ if is_whole => to.into_owned(),
-                    Some(to) => format!("{}/{to}", folder.rsplit_once('/').map_or("", |it| it.0)),
-                    None => format!("{folder}/{to}"),
-                };
-                links.insert(id.into(), Link { kind: kind.rsplit('/').next().unwrap_or("").into(), path });
-            }
-            at_most(links.len(), MAX_LINKS)
-        })?;
-    }
-    Ok(links)
 }

@@ -5,13 +5,14 @@ import { formatCount, plural } from '../../format.ts'
 import type { Field, Outline } from '../../payroll/rules.ts'
 import { Failure, Notice } from '../../ui/parts.tsx'
 import type { Office } from '../client.ts'
-import type { Hex, Job, Purpose, StaffMember } from '../types.ts'
+import type { Hex, Job, Purpose, StaffMember, UnreadColumn } from '../types.ts'
 import { FilePicker, Mapping, useFileReview } from './file.tsx'
 import { carryOut, JobState, useJob } from './job.tsx'
 import { withNames } from './names.ts'
 import { Problems } from './Problems.tsx'
 import { QuotaWarning } from './QuotaCard.tsx'
 import { Approval, Summary } from './Review.tsx'
+import { UnreadColumns } from './UnreadColumns.tsx'
 
 type Props = {
   office: Office
@@ -52,10 +53,16 @@ export function FileJob(props: Props) {
     if (!planned) return
     review.reset()
     const reviewed = plan.version
-    job.start(
-      (watch) => carryOut(office, { job: planned }, watch, words.done, { reviewed }),
-      workers,
-    )
+    job.start(async (watch) => {
+      await office.remember(plan.choices, watch)
+      return carryOut(office, { job: planned }, watch, words.done, { reviewed })
+    }, workers)
+  }
+  const setIgnored = ({ name, place, ignored_by }: UnreadColumn, isIgnored: boolean) => {
+    const layout = review.chosen?.layout ?? {}
+    const others = (layout.ignore ?? []).filter((it) => it !== `#${place}`)
+    if (ignored_by === 'firm') review.again((signal) => office.unignore(name, { signal }))
+    else review.relayout({ ...layout, ignore: isIgnored ? [...others, `#${place}`] : others })
   }
   const pick = (file: File) => {
     job.reset()
@@ -87,6 +94,7 @@ export function FileJob(props: Props) {
               .
             </Notice>
           )}
+          <UnreadColumns columns={plan.unread} onChange={setIgnored} />
           {remarks?.(planned, workers, plan.paid_before)}
           {plan.work && <QuotaWarning quota={props.quota} work={plan.work} />}
           <Approval
@@ -109,7 +117,7 @@ export function FileJob(props: Props) {
         <>
           {children}
           {review.chosen && Boolean(review.error) && (
-            <button type="button" disabled={Boolean(lacks)} onClick={review.again}>
+            <button type="button" disabled={Boolean(lacks)} onClick={() => review.again()}>
               Review {review.chosen.fileName} again
             </button>
           )}

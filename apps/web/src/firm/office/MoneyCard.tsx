@@ -11,6 +11,7 @@ import type { Waiting } from '../types.ts'
 import type { Books } from './books.ts'
 import { JobState, useJob } from './job.tsx'
 import { deposit, RELEASED, release, takeBack } from './treasury.ts'
+import { WaitingTaxes } from './WaitingTaxes.tsx'
 
 type PendingProps = {
   action: string
@@ -87,6 +88,7 @@ export function MoneyCard(books: Books) {
         </p>
       </div>
       <Failure error={treasury.error ?? error} />
+      <WaitingTaxes {...books} />
       {!isStale && <JobState job={job} />}
       {!job.busy && (
         <>

@@ -46,10 +46,14 @@ export function useFileReview<Plan>(
 ) {
   const task = useTask<Plan & { fileName: string }, Progress>()
   const [chosen, setChosen] = useState<Chosen>()
-  const start = (fileName: string, read: () => Promise<Uint8Array>, layout: Layout) =>
+  const start = (
+    fileName: string,
+    read: (signal: AbortSignal) => Promise<Uint8Array>,
+    layout: Layout,
+  ) =>
     task.start(async (onProgress, signal) => {
       await loadRules()
-      const bytes = await read()
+      const bytes = await read(signal)
       signal.throwIfAborted()
       setChosen({ fileName, bytes, layout, outline: outlineOf(bytes, layout) })
       return { ...(await review(bytes, layout, { onProgress, signal })), fileName }
@@ -72,7 +76,17 @@ export function useFileReview<Plan>(
       start(file.name, read, {})
     },
     relayout,
-    again: () => chosen && relayout(chosen.layout),
+    /** `first` changes something that the review depends on. */
+    again: (first?: (signal: AbortSignal) => Promise<unknown>) =>
+      chosen &&
+      start(
+        chosen.fileName,
+        async (signal) => {
+          await first?.(signal)
+          return chosen.bytes
+        },
+        chosen.layout,
+      ),
     reset() {
       setChosen(undefined)
       task.reset()
@@ -120,7 +134,11 @@ export function Mapping({ chosen, fields, isRefused, onChange }: MappingProps) {
     sheets.length > 1 ||
     required.some((it) => columns[it] === undefined)
   const choose = (field: Field, column: string) =>
-    onChange({ ...layout, columns: { ...layout.columns, [field]: column } })
+    onChange({
+      ...layout,
+      columns: { ...layout.columns, [field]: column },
+      ignore: layout.ignore?.filter((it) => it !== column) ?? [],
+    })
   return (
     <details open={(isRefused && mayHelp) || Object.keys(layout).length > 0}>
       <summary>How the file is read</summary>

@@ -1,17 +1,64 @@
 //! The cells of a worker's line that give its fields. Each is plainly what it seems, or it is named.
 
+use std::collections::BTreeMap;
+
 use alloy_primitives::Address;
 
 use super::{
-    Field,
-    field::NAMES,
-    rows::{Amounts, Reader},
-    table::{Flaw, Record, is_control, quoted},
-    units::says_other_unit,
+    amount::Notation,
+    columns::Role,
+    contents::Problem,
+    field::{Field, Form, NAMES},
+    header::Header,
+    layout::Layout,
+    table::{Flaw, Record, Table, is_control, quoted},
 };
-use crate::AMOUNT_LIMBS;
+use crate::{AMOUNT_LIMBS, Cents};
+
+/// A field whose cell is empty is left out.
+pub(super) type Amounts = BTreeMap<Field, Cents>;
+
+pub(super) fn add(sums: &mut Amounts, amounts: &Amounts) {
+    for (&field, cents) in amounts {
+        sums.entry(field).or_default().0 += cents.0;
+    }
+}
+
+/// Why a cell cannot be taken as it is.
+pub(super) enum Objection {
+    Wrong(String),
+    Doubt(String),
+}
+
+/// How the rows of one table are read.
+pub(super) struct Reader<'a> {
+    pub header: &'a Record,
+    pub form: Form,
+    pub layout: &'a Layout,
+    pub columns: BTreeMap<Field, usize>,
+    /// Of each column, also of those that are used.
+    pub roles: Vec<Role>,
+    pub names: Vec<Vec<usize>>,
+    pub notation: Notation,
+    /// In text, an unquoted `1,500.00` shows only by its extra cell. A workbook's rows end at their last value.
+    pub is_text: bool,
+}
 
 impl<'a> Reader<'a> {
+    pub fn new(table: &'a Table, form: Form, layout: &'a Layout) -> Result<Self, Problem> {
+        let (_, header, body) = table.parts();
+        let named = Header::new(header, layout);
+        let (columns, names) = (named.columns(body, form)?, named.name_columns());
+        let amounts = columns.iter().filter(|(field, _)| form.is_amount(**field));
+        let amounts = amounts.flat_map(|(_, &column)| body.iter().map(move |record| record.text(column)));
+        let notation = Notation::of(table.separator, amounts);
+        let width = body.iter().chain([header]).map(Record::width).max().unwrap_or(0);
+        let mut roles = Role::each(header, width, form.kind, |column| named.is_ignored(column));
+        columns.values().for_each(|&column| roles[column] = Role::Field);
+        names.iter().flatten().for_each(|&column| roles[column] = Role::Name);
+        Ok(Self { header, form, layout, columns, roles, names, notation, is_text: table.separator.is_some() })
+    }
+
     pub fn worker(&self, record: &Record) -> Result<Address, String> {
         let (cells, width) = (record.cells.as_ref().map_err(|&reason| reason)?.len(), self.header.width());
         if record.is_hidden {
@@ -64,9 +111,6 @@ impl<'a> Reader<'a> {
             cell if cell.has_other_dollar => Some(format!(
                 "the {field} has the format of another country's $, but it counts as US dollars"
             )),
-            cell if field == Field::Note && says_other_unit(&cell.text) => {
-                Some(format!("the note {} changes nothing: the amounts count as dollars", quoted(&cell.text)))
-            }
             _ => None,
         })
     }

@@ -2,14 +2,13 @@
 
 use super::{
     cells::place,
-    links,
+    links::links,
     package::{Error, Node, Package, at_most},
     strings::{Runs, unescaped},
 };
-use crate::sheet::{
-    table::{Aside, Stands, clipped},
-    vocabulary::sense,
-    words::has_only,
+use crate::{
+    matching::has_only,
+    sheet::table::{Aside, Stands, clipped},
 };
 
 /// In all sheets together.
@@ -33,9 +32,7 @@ pub(super) fn read(package: &mut Package, path: &str, most: usize) -> Result<Vec
                 }
                 Node::Close("p") if runs.text.ends_with(|it| it != '\n') => runs.text.push('\n'),
                 Node::Close("comment" | "sp") => {
-                    let text = unescaped(&runs.text);
-                    let text = if stands == Stands::InComment { without_author(&text) } else { &text };
-                    let text = clipped(text.trim(), 300).to_owned();
+                    let text = clipped(without_preamble(&unescaped(&runs.text)).trim(), 300).to_owned();
                     asides.extend((!text.is_empty()).then_some(Aside { line: line.into(), text, stands }));
                     runs.clear();
                 }
@@ -60,15 +57,7 @@ pub(super) fn of_margins(coded: &str) -> Option<Aside> {
     (!text.is_empty()).then_some(Aside { line: 1, text, stands: Stands::InMargin })
 }
 
-/// Excel begins a note with its author's name, and a thread with an explanation for older programs.
-fn without_author(text: &str) -> &str {
-    match text.split_once(":\n") {
-        Some((head, rest))
-            if text.starts_with('[')
-                || head.split(' ').all(|it| it.starts_with(char::is_uppercase) && sense(it).is_none()) =>
-        {
-            rest
-        }
-        _ => text,
-    }
+/// Excel begins a thread with an explanation for older programs.
+fn without_preamble(text: &str) -> &str {
+    text.split_once(":\n").filter(|_| text.starts_with("[Threaded")).map_or(text, |(_, rest)| rest)
 }
