@@ -60,6 +60,7 @@ pub struct LoadContext {
     pub plaintexts: Plaintexts,
     pub gas: GasMeter,
     pub funding_reads: AtomicU64,
+    pub reads_given_up: AtomicU64,
     /// Only the lead of a network that the benchmark has started runs it, since that takes a gateway's key.
     pub probe: DirectProbe,
     /// What the flood's strangers have asked of key nodes.
@@ -103,6 +104,7 @@ impl LoadContext {
             plaintexts: Plaintexts::default(),
             gas: GasMeter::expecting(requests),
             funding_reads: AtomicU64::default(),
+            reads_given_up: AtomicU64::default(),
             probe: DirectProbe::default(),
             asks: RigAsks::default(),
             delays: Delays::default(),
@@ -222,6 +224,7 @@ impl LoadContext {
         Offered {
             plaintexts: self.plaintexts.counts(),
             funding_reads: self.funding_reads.load(Relaxed),
+            reads_given_up: self.reads_given_up.load(Relaxed),
             cpu_s,
             peak_rss_mb: Usage::own().peak_rss_mb,
             lateness_s: *self.lateness_s.lock(),

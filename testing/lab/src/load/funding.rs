@@ -8,7 +8,7 @@ use std::{
 
 use alloy_primitives::{Address, B256, Bytes, Log};
 use anyhow::{Result, anyhow};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::{
     sync::{Mutex, watch},
     time::sleep,
@@ -127,6 +127,11 @@ impl Clerk {
         let native = Native::new(ctx.client.clone(), keys, Duration::MAX);
         Self { ctx: ctx.clone(), prover: fixtures.prover.clone(), native, employer, runs, begun }
     }
+
+    async fn read<T: Send + 'static>(&self, read: impl Future<Output = T> + Send + 'static) -> T {
+        let ctx = self.ctx.clone();
+        self.ctx.to_its_end(read.inspect(move |_| _ = ctx.funding_reads.fetch_add(1, Relaxed))).await
+    }
 }
 
 impl Host for Clerk {
@@ -222,8 +227,9 @@ impl Host for Clerk {
             return Err(HostError::Other("another run has begun".into()));
         }
         let handles: Vec<_> = handles.iter().copied().map(Handle).collect();
-        let opened = self.ctx.read_limbs(&self.employer, &handles).await.values.into_iter();
-        self.ctx.funding_reads.fetch_add(1, Relaxed);
+        let (ctx, employer) = (self.ctx.clone(), self.employer.clone());
+        let opened =
+            self.read(async move { ctx.read_limbs(&employer, &handles).await }).await.values.into_iter();
         Ok(opened.map(|it| Opened { value: it.value, limbs: it.limbs.unwrap_or_default() }).collect())
     }
 
@@ -231,9 +237,12 @@ impl Host for Clerk {
         if self.begun == 0 {
             return self.native.attest(handle).await;
         }
-        let attested =
-            self.ctx.read_public(Handle(handle), |id| self.ctx.gas.requested_for_funding(id)).await;
-        self.ctx.funding_reads.fetch_add(1, Relaxed);
-        Ok(attested)
+        let ctx = self.ctx.clone();
+        let read =
+            async move { ctx.read_public(Handle(handle), |id| ctx.gas.requested_for_funding(id)).await };
+        Ok(self.read(read).await)
     }
 }
+
+#[cfg(test)]
+mod tests;

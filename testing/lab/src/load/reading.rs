@@ -1,11 +1,15 @@
 //! How people ask for plaintext. Every request and its outcome go into the history.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    pin::pin,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use alloy_primitives::{Address, Bytes};
 use anyhow::Result;
 use futures::FutureExt;
-use tokio::time::sleep;
+use tokio::{sync::oneshot, time::sleep};
 use veilpay_adversary::Flaw;
 use veilpay_chain::{Pending, Tx};
 use veilpay_checker::{Opened, Record};
@@ -149,6 +153,33 @@ impl LoadContext {
         self.read_seen(&self.in_bulk(&self.person(&reader)), &subject, drop).await;
         self.waits.end(wait, self.now_s());
         Ok(())
+    }
+
+    /// Plays a read to its end, even if its caller gives it up, as the shipped client does when a call beside it fails.
+    /// The network owes the answer all the same, and the history must show whether it came.
+    pub async fn to_its_end<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        let (ctx, (mut caller, answer)) = (self.clone(), oneshot::channel());
+        self.spawn(async move {
+            let mut read = pin!(read);
+            tokio::select! {
+                biased;
+                value = &mut read => drop(caller.send(value)),
+                () = caller.closed() => {
+                    tracing::debug!("a caller has given its read up");
+                    ctx.reads_given_up.fetch_add(1, Relaxed);
+                    read.await;
+                }
+            }
+            Ok(())
+        });
+        match answer.await {
+            Ok(value) => value,
+            // The load has ended, and its caller ends with it.
+            Err(_) => std::future::pending().await,
+        }
     }
 
     /// Each limb of handles whose grants are final.

@@ -93,6 +93,8 @@ pub struct Offered {
     pub gas: PaymentGas,
     /// The requests of fundings that were answered, each for one handle.
     pub funding_reads: u64,
+    /// Those that went on after the funding had given them up, answered or not.
+    pub reads_given_up: u64,
     /// All that it sent is in the blocks up to this one.
     pub finalized: u64,
     /// For each tenth of a second.
@@ -179,6 +181,7 @@ impl Offered {
     fn merge(&mut self, other: Self) {
         self.gas.add(other.gas);
         self.funding_reads += other.funding_reads;
+        self.reads_given_up += other.reads_given_up;
         self.plaintexts.resize(self.plaintexts.len().max(other.plaintexts.len()), 0);
         self.plaintexts.iter_mut().zip(other.plaintexts).for_each(|(sum, count)| *sum += count);
         self.cpu_s += other.cpu_s;

@@ -92,6 +92,8 @@ struct Funding {
     operations: u64,
     /// A treasury, and then the check of its proof.
     reads: u64,
+    /// Those that a failed attempt left behind. Each is still owed its answer.
+    reads_given_up: u64,
     gas_per_payment: f64,
 }
 
@@ -301,6 +303,7 @@ impl Report {
             funding: Funding {
                 operations: measured.funding_operations,
                 reads: offered.funding_reads,
+                reads_given_up: offered.reads_given_up,
                 gas_per_payment: each(
                     offered.gas.funding_transactions + offered.gas.funding_requests as u64,
                     offered.gas.payments,
