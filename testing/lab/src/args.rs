@@ -42,6 +42,8 @@ pub struct NetworkArgs {
     pub gateway_tls: Option<TlsFiles>,
     #[command(flatten)]
     pub start: StartArgs,
+    #[command(flatten, next_help_heading = "A scenario with [regions]")]
+    pub regions: RegionsArgs,
     #[command(flatten, next_help_heading = "A network that was started elsewhere")]
     pub elsewhere: ElsewhereArgs,
     // Off by default. Gain: a network that was started elsewhere gets the scenario's prices and quotas. Not
@@ -62,6 +64,26 @@ pub struct NetworkArgs {
     /// How many cores they have in all, for the report
     #[arg(long, value_name = "N", requires = "network")]
     pub cores: Option<usize>,
+}
+
+const LINUX_DEFAULT: &str = "cubic";
+
+#[derive(Debug, Args)]
+pub struct RegionsArgs {
+    // Off by default. Gain: smaller committees, or mirrors. Not measured. Why off: scenarios are defined for 20 operators
+    // and 13 key nodes. Turn on: on few cores. See journal/regions-on-one-machine.md.
+    /// Make the machines of this file, which is like those in scenarios/layouts, and not one for each node
+    #[arg(long, value_name = "FILE")]
+    pub layout: Option<PathBuf>,
+    /// TCP's congestion control between the machines, whatever this machine's own is
+    #[arg(long, value_name = "NAME", default_value = LINUX_DEFAULT, value_parser = ["cubic", "bbr", "reno"])]
+    pub congestion_control: String,
+}
+
+impl Default for RegionsArgs {
+    fn default() -> Self {
+        Self { layout: None, congestion_control: LINUX_DEFAULT.into() }
+    }
 }
 
 #[derive(Debug, Args)]

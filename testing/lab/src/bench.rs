@@ -46,7 +46,12 @@ const SETUP_PATIENCE_PER_WORKER: Duration = Duration::from_millis(200);
 
 /// Plays all of the scenario's load from this process, and leaves its history and measurements in the folder `history`.
 pub async fn run(args: &NetworkArgs, scenario: Scenario, history: &Path) -> Result<()> {
-    ensure!(scenario.regions.is_none(), "`[regions]` cannot be played yet");
+    #[cfg(target_os = "linux")]
+    if let Some(regions) = scenario.regions {
+        return crate::regions::run(args, scenario, regions, history).await;
+    }
+    ensure!(scenario.regions.is_none(), "`[regions]` on one machine needs Linux");
+    ensure!(args.regions.layout.is_none(), "--layout is for a scenario with `[regions]`");
     let (began, sampler) = (Instant::now(), &Sampler::new(history, LEAD));
     let recorder = Recorder::create(history, LEAD)
         .with_context(|| format!("cannot start a history in {}; use a new folder", history.display()))?;
@@ -230,6 +235,7 @@ impl Lead<'_> {
         measured.save(self.history)?;
         eprintln!("saving the ledger");
         let (began, others, offered) = (Instant::now(), target.gather().await?, &mut measured.offered);
+        measured.round_trips = others.round_trips;
         offered.errors.extend(others.mishaps);
         offered.rig_asks += others.rig_asks;
         offered.delays_s.extend(others.fronts_delay_s.map(|delay_s| ("fronts".into(), delay_s)));

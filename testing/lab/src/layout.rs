@@ -1,7 +1,10 @@
 //! The layout file: which machines a run needs, and what each kind of them runs. It names no host.
 
+use std::{fs, path::Path};
+
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use veilpay_scenario::{Fault, GATEWAYS, KEY_NODES, OPERATORS};
+use veilpay_scenario::{Fault, GATEWAYS, KEY_NODES, OPERATORS, REGIONS, Role, Scenario};
 
 #[derive(Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -31,6 +34,30 @@ impl Default for Layout {
             record_one_in,
             faults,
         }
+    }
+}
+
+impl Layout {
+    pub fn read(file: &Path) -> Result<Self> {
+        let read = || anyhow::Ok(toml::from_str(&fs::read_to_string(file)?)?);
+        read().with_context(|| format!("{} is not a layout", file.display()))
+    }
+
+    /// A machine for each node, and one for the people of each region. Every vote and share is recorded.
+    #[cfg_attr(not(target_os = "linux"), expect(dead_code))]
+    pub fn one_machine_each(scenario: &Scenario) -> Self {
+        let honest = scenario.faultless(Role::Operator).len();
+        let counts = [
+            (Service::Load, REGIONS.min(scenario.firms.count)),
+            (Service::Ledger, scenario.ledger_nodes()),
+            (Service::Operator, honest),
+            (Service::FaultyOperator, OPERATORS - honest),
+            (Service::Spare, scenario.spares),
+            (Service::Key, KEY_NODES),
+            (Service::Gateway, GATEWAYS),
+        ];
+        let machines = counts.map(|(service, count)| Group { count, cores: 1, runs: vec![service] });
+        Self { machines: machines.into(), record_one_in: Some(1), ..Self::default() }
     }
 }
 

@@ -5,7 +5,7 @@
 //! The first is the lead, in [`bench`]. It also gives out [`quotas`], runs each [`attack`], and measures the [`target`].
 //! What is [`measure`]d is saved with the history, from which the [`report`] is made.
 //! A [`spread`] run has many machines, which see each other's [`records`]. Its [`layout`] says what machines there are,
-//! and its [`plan`] who runs where.
+//! and its [`plan`] who runs where. On one machine, `regions` makes such machines out of network namespaces.
 
 mod apps;
 mod args;
@@ -31,6 +31,8 @@ mod progress;
 mod prover;
 mod quotas;
 mod records;
+#[cfg(target_os = "linux")]
+mod regions;
 mod report;
 mod setup;
 mod soak;

@@ -24,6 +24,8 @@ pub enum Milestone {
     Ended,
     /// A machine's records are whole. Holds a `Finished`.
     Finished,
+    /// The lead's history is whole.
+    Saved,
     /// The lead has written the report. Holds the exit code.
     Checked,
     /// A machine cannot go on. Holds the reason.

@@ -16,7 +16,7 @@ use veilpay_checker::{Recorder, Sample};
 use veilpay_localnet::{NodeId, deployment::CommitteeFile};
 use veilpay_node::identity_file;
 use veilpay_protocol::{GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo};
-use veilpay_scenario::{FaultKind, GATEWAYS, Role, Scenario};
+use veilpay_scenario::{FaultKind, GATEWAYS, REGIONS, Regions, Role, Scenario};
 
 use crate::{
     commit,
@@ -53,6 +53,8 @@ pub struct Plan {
     pub sample: Sample,
     /// Each machine serves its records here, and its processes' ports follow.
     pub first_port: u16,
+    /// If the machines are namespaces of one.
+    pub emulation: Option<Emulation>,
     #[serde(skip)]
     dir: PathBuf,
 }
@@ -61,6 +63,13 @@ pub struct Plan {
 pub struct Machine {
     pub host: String,
     pub cores: usize,
+    /// If the scenario has regions.
+    pub region: Option<usize>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Emulation {
+    pub congestion_control: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -120,8 +129,11 @@ impl Plan {
         scenario.faults.extend(layout.faults.iter().cloned());
         scenario.validate().context("with the layout's faults, the scenario is not valid")?;
         let sample = Sample::one_in(layout.record_one_in.unwrap_or(THINNEST_SAMPLE));
-        let machines =
-            hosts.iter().zip(&groups).map(|(host, group)| Machine { host: host.clone(), cores: group.cores });
+        let machines = hosts.iter().zip(&groups).map(|(host, group)| Machine {
+            host: host.clone(),
+            cores: group.cores,
+            region: None,
+        });
         let mut plan = Self {
             commit: commit::current(),
             machines: machines.collect(),
@@ -129,6 +141,7 @@ impl Plan {
             records_all: layout.record_one_in.is_some(),
             sample: sample.context("`record_one_in` must be a power of two")?,
             first_port,
+            emulation: None,
             dir: PathBuf::new(),
             scenario,
         };
@@ -151,8 +164,9 @@ impl Plan {
                 .find(|hosts| !hosts.is_empty())
                 .unwrap_or_default()
         };
+        plan.one_on_each(Service::Load, hosts_of(Service::Load), Regions::of)?;
         plan.deal(Service::Ledger, 0..plan.scenario.ledger_nodes(), hosts_of(Service::Ledger))?;
-        plan.deal(Service::Operator, honest, hosts_of(Service::Operator))?;
+        plan.deal(Service::Operator, honest.clone(), hosts_of(Service::Operator))?;
         plan.deal(
             Service::FaultyOperator,
             faulty,
@@ -165,32 +179,68 @@ impl Plan {
         )?;
         plan.deal(Service::Key, 0..layout.key_nodes, hosts_of(Service::Key))?;
         plan.deal(Service::Gateway, 0..layout.gateways, hosts_of(Service::Gateway))?;
-        for service in [Service::Mirror, Service::ComputeWorker, Service::Load] {
-            plan.deal(service, 0..hosts_of(service).len(), hosts_of(service))?;
-        }
+        plan.one_on_each(Service::Mirror, hosts_of(Service::Mirror), Regions::of)?;
+        let beside_its_operator = |worker| Regions::of(*honest.iter().cycle().nth(worker).unwrap_or(&0));
+        plan.one_on_each(Service::ComputeWorker, hosts_of(Service::ComputeWorker), beside_its_operator)?;
         plan.processes.sort_by_key(|process| process.index);
         plan.check().map(|()| plan)
     }
 
+    /// Deals nodes out in turn to the machines, or with regions to those of each node's region.
     fn deal(
         &mut self,
         service: Service,
         indices: impl IntoIterator<Item = usize>,
         hosts: Vec<&String>,
     ) -> Result<()> {
-        let mut hosts = hosts.into_iter().cycle();
-        for index in indices {
-            let host = hosts
-                .next()
-                .with_context(|| format!("no machine of the layout runs `{}`", service.role()))?
-                .clone();
-            let offset = 1 + PORTS_PER_PROCESS * self.processes_on(&host).count() as u16;
-            let last_port = self
-                .first_port
-                .checked_add(offset + PORTS_PER_PROCESS)
-                .context("the first port is too high")?;
-            self.processes.push(Process { service, index, host, first_port: last_port - PORTS_PER_PROCESS });
+        let indices = Vec::from_iter(indices);
+        for (turn, host) in hosts.iter().enumerate().filter(|_| !indices.is_empty()) {
+            // With a machine for each node, a machine goes where its node must be.
+            let own_node = indices.get(turn).filter(|_| hosts.len() >= indices.len());
+            self.locate(host, Regions::of(*own_node.unwrap_or(&turn)));
         }
+        for index in indices {
+            let region = self.scenario.regions.map(|_| Regions::of(index));
+            let count = |host: &&&String| self.processes_on(host).filter(|it| it.service == service).count();
+            let host = hosts.iter().filter(|host| self.region_of(host) == region).min_by_key(count);
+            let place = region.map(|region| format!(" in region {region}")).unwrap_or_default();
+            let host =
+                host.with_context(|| format!("no machine of the layout runs `{}`{place}", service.role()))?;
+            self.add(service, index, host)?;
+        }
+        Ok(())
+    }
+
+    fn one_on_each(
+        &mut self,
+        service: Service,
+        hosts: Vec<&String>,
+        region_of: impl Fn(usize) -> usize,
+    ) -> Result<()> {
+        hosts.into_iter().enumerate().try_for_each(|(index, host)| {
+            self.locate(host, region_of(index));
+            self.add(service, index, host)
+        })
+    }
+
+    /// Puts a machine in a region, if the scenario has any and the machine has none yet.
+    fn locate(&mut self, host: &str, region: usize) {
+        let machine = self.machines.iter_mut().find(|machine| machine.host == host);
+        if let Some(machine) = machine.filter(|_| self.scenario.regions.is_some()) {
+            machine.region.get_or_insert(region);
+        }
+    }
+
+    fn add(&mut self, service: Service, index: usize, host: &str) -> Result<()> {
+        let offset = 1 + PORTS_PER_PROCESS * self.processes_on(host).count() as u16;
+        let last_port =
+            self.first_port.checked_add(offset + PORTS_PER_PROCESS).context("the first port is too high")?;
+        self.processes.push(Process {
+            service,
+            index,
+            host: host.into(),
+            first_port: last_port - PORTS_PER_PROCESS,
+        });
         Ok(())
     }
 
@@ -201,16 +251,22 @@ impl Plan {
             self.nodes(Role::Gateway).count() <= shards * GATEWAYS,
             "there can be at most {GATEWAYS} gateways for each machine that runs `load`"
         );
-        for service in [Service::Operator, Service::Key, Service::Gateway] {
-            ensure!(self.all(service).count() > 0, "the network has no `{}` without a fault", service.role());
+        for role in [Role::Operator, Role::Key, Role::Gateway] {
+            ensure!(self.nodes(role).count() > 0, "the network has no `{}`", role.name());
         }
-        ensure!(self.scenario.regions.is_none(), "`[regions]` cannot be played yet");
-        ensure!(self.scenario.replaces.is_empty(), "`[[replace]]` can be played only on one machine");
+        ensure!(
+            self.scenario.regions.is_none() || shards.is_multiple_of(REGIONS) || shards == firms,
+            "each of the {REGIONS} regions needs equally many machines that run `load`"
+        );
+        ensure!(
+            self.scenario.replaces.is_empty(),
+            "`[[replace]]` can be played only on one machine, and without `[regions]`"
+        );
         for fault in &self.scenario.faults {
             let (kind, role) = (fault.kind.name(), fault.role.name());
             ensure!(
                 !matches!(fault.kind, FaultKind::Stale | FaultKind::Freeze),
-                "`{kind}` can be played only on one machine"
+                "`{kind}` can be played only on one machine, and without `[regions]`"
             );
             let count = self.nodes(fault.role).count();
             ensure!(
@@ -253,6 +309,10 @@ impl Plan {
         seated.filter(move |process| process.node().is_some_and(|id| id.role == role))
     }
 
+    pub fn region_of(&self, host: &str) -> Option<usize> {
+        self.machines.iter().find(|machine| machine.host == host)?.region
+    }
+
     pub fn processes_on(&self, host: &str) -> impl Iterator<Item = &Process> {
         self.processes.iter().filter(move |process| process.host == host)
     }
@@ -273,13 +333,16 @@ impl Plan {
     }
 
     /// The process's list of the ledger's endpoints, of which each is the first for an equal part of every role. Left to
-    /// chance, one endpoint sends each block to three times as many as another.
+    /// chance, one endpoint sends each block to three times as many as another. With regions, it is one in the caller's own.
     pub fn ledger_for(&self, caller: &Process, mut urls: Vec<String>) -> String {
-        use Service::{FaultyOperator, Gateway, Key, Load, Mirror, Operator, Spare};
-        let mut callers = [Mirror, Key, Gateway, Operator, FaultyOperator, Load, Spare]
-            .into_iter()
-            .flat_map(|it| self.all(it));
-        let first = callers.position(|other| other.name() == caller.name()).unwrap_or(0) % urls.len();
+        use Service::{FaultyOperator, Gateway, Key, Ledger, Load, Mirror, Operator, Spare};
+        let is_near = |other: &Process| self.region_of(&other.host) == self.region_of(&caller.host);
+        let callers = [Mirror, Key, Gateway, Operator, FaultyOperator, Load, Spare].into_iter();
+        let mut callers = callers.flat_map(|it| self.all(it)).filter(|other| is_near(other));
+        let turn = callers.position(|other| other.name() == caller.name()).unwrap_or(0);
+        let calls_a_mirror = caller.service != Mirror && self.all(Mirror).next().is_some();
+        let near = self.all(if calls_a_mirror { Mirror } else { Ledger }).filter(|it| is_near(it));
+        let first = near.cycle().nth(turn).map_or(turn % urls.len(), |endpoint| endpoint.index);
         urls[first] += "#first";
         urls.join(",")
     }
@@ -378,61 +441,4 @@ impl Remotes {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn scenarios() -> PathBuf {
-        Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")
-    }
-
-    fn shipped(file: impl AsRef<Path>) -> Plan {
-        let read = |folder| fs::read_to_string(scenarios().join(folder).join(&file)).unwrap();
-        let layout: Layout = toml::from_str(&read("layouts")).unwrap();
-        let count = layout.machines.iter().map(|group| group.count).sum();
-        let hosts: Vec<_> = (0..count).map(|index: usize| format!("host-{index}")).collect();
-        Plan::new(read(".").parse().unwrap(), &layout, &hosts, 7000).unwrap()
-    }
-
-    /// How often the rarest and the commonest of so many things are named.
-    fn least_and_most(things: usize, named: impl Iterator<Item = String>) -> [usize; 2] {
-        let mut counts = std::collections::HashMap::<_, usize>::new();
-        named.for_each(|name| *counts.entry(name).or_default() += 1);
-        assert_eq!(counts.len(), things);
-        [*counts.values().min().unwrap(), *counts.values().max().unwrap()]
-    }
-
-    #[test]
-    fn every_shipped_layout_gives_each_node_of_its_scenario_a_machine() {
-        let files: Vec<_> = fs::read_dir(scenarios().join("layouts")).unwrap().map(Result::unwrap).collect();
-        assert!(files.len() >= 3);
-        for file in files {
-            let plan = shipped(file.file_name());
-            assert!(plan.nodes(Role::Operator).map(|node| node.index).eq(0..20));
-            assert_eq!(plan.all(Service::FaultyOperator).count(), 6);
-            assert!(
-                plan.machines.iter().all(|it| plan.processes_on(&it.host).count() == 1),
-                "{:?}",
-                file.path()
-            );
-        }
-    }
-
-    #[test]
-    fn replicas_mirrors_and_gateways_each_get_an_equal_part_of_their_callers() {
-        let folder = tempfile::tempdir().unwrap();
-        let plan = shipped("national.toml").save(&folder.path().join("plan")).unwrap();
-        let first = |list: String| list.split(',').find(|url| url.ends_with("#first")).unwrap().to_owned();
-        let sources = plan.all(Service::Mirror).map(|it| first(plan.ledger_for(it, plan.replica_urls())));
-        assert_eq!(least_and_most(3, sources), [4, 4]);
-        let followers =
-            plan.processes.iter().filter(|it| ![Service::Ledger, Service::Mirror].contains(&it.service));
-        assert_eq!(
-            least_and_most(12, followers.map(|it| first(plan.ledger_for(it, plan.ledger_urls())))),
-            [4, 5]
-        );
-
-        let network = Network { gateways: plan.committee().unwrap().gateways, ..Network::default() };
-        let known = plan.all(Service::Load).flat_map(|shard| plan.known_to(shard, &network).gateways);
-        assert_eq!(least_and_most(12, known.map(|gateway| gateway.url)), [3, 3]);
-    }
-}
+mod tests;

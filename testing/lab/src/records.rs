@@ -24,7 +24,7 @@ use tokio::{
 use veilpay_node::{CancellationToken, Server, http, whole_file};
 
 use crate::{
-    measure::{Percentiles, Sample, Sampler},
+    measure::{Percentiles, RoundTrips, Sample, Sampler},
     milestone::Milestone,
 };
 
@@ -47,12 +47,15 @@ pub struct Finished {
     pub rig_asks: u64,
     /// How long work waited for its fronts' threads.
     pub fronts_delay_s: Option<Percentiles>,
+    /// For each pair of regions.
+    pub round_trips: [RoundTrips; 3],
 }
 
 impl Finished {
     pub fn and(mut self, other: Self) -> Self {
         self.mishaps.extend(other.mishaps);
         self.rig_asks += other.rig_asks;
+        self.round_trips.iter_mut().zip(other.round_trips).for_each(|(ours, theirs)| ours.merge(theirs));
         let delays_s = self.fronts_delay_s.into_iter().chain(other.fronts_delay_s);
         Self { fronts_delay_s: delays_s.max_by(|one, other| one.p99.total_cmp(&other.p99)), ..self }
     }

@@ -88,8 +88,8 @@ fn impossible_regions_and_spares_are_named() {
     let far = fs::read_to_string(folder().join("national-far.toml")).unwrap();
     for (old, new, error) in [
         ("spares = 3", "spares = 7", "`spares` is 7, but must be at most 6"),
-        ("[90, 145, 240]", "[90, 145]", "length 3"),
-        ("[90, 145, 240]", "[90, 145, 240, 9]", "round_trip_ms"),
+        ("[90, 145, 240]", "[90, 145]", "expected three round trips"),
+        ("[90, 145, 240]", "[90, 145, 240, 9]", "expected three round trips"),
         ("[90, 145, 240]", "[90, -1, 240]", "`regions.round_trip_ms`"),
         ("loss = 0.001", "loss = 1", "`regions.loss`"),
         ("mbit_s = 1000", "mbit_s = 0", "`regions.mbit_s`"),

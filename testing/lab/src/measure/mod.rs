@@ -9,6 +9,7 @@ mod json_lines;
 mod operations;
 mod operators;
 mod plaintexts;
+mod round_trips;
 mod samples;
 mod waits;
 
@@ -33,6 +34,7 @@ pub use self::{
     operations::{Cost, Operations},
     operators::{OperatorWork, Probe, Reading, read_all},
     plaintexts::{Plaintexts, busiest_rate_per_s, rates_per_s},
+    round_trips::RoundTrips,
     samples::{
         CLIENTS, FAULTY_OPERATOR, Metric, SPARE, Sample, Sampled, Sampler, Values, clients_cpu_s, role_of,
     },
@@ -66,6 +68,10 @@ pub struct Measurements {
     pub followed_bytes: u64,
     /// The operators' seats that spares held in the last final block.
     pub seats_swapped: usize,
+    /// For each pair of regions, while the clock ran.
+    pub round_trips: [RoundTrips; 3],
+    /// TCP's, between regions.
+    pub congestion_control: String,
     /// What all key nodes were asked, the rig's own asks included.
     pub asks: u64,
     /// Saved in files of their own, by whoever inflicted them.
@@ -138,6 +144,8 @@ impl Measurements {
             checkpoint_lag_blocks: 0,
             followed_bytes: 0,
             seats_swapped: 0,
+            round_trips: Default::default(),
+            congestion_control: String::new(),
             asks: 0,
             injections: Vec::new(),
             operators: Vec::new(),

@@ -3,6 +3,7 @@
 mod attacks;
 mod limits;
 mod plot;
+mod regions;
 mod resources;
 mod table;
 
@@ -17,8 +18,7 @@ use veilpay_scenario::{PadMode, Role};
 pub use self::resources::cpu_s;
 use crate::{
     measure::{
-        Class, Measurements, NEVER_S, Offered, OperatorWork, Percentiles, Wait, busiest_rate_per_s,
-        rates_per_s,
+        Class, Measurements, NEVER_S, OperatorWork, Percentiles, Wait, busiest_rate_per_s, rates_per_s,
     },
     quotas,
 };
@@ -59,6 +59,9 @@ pub struct Report {
     seats_swapped: usize,
     committee_changes: usize,
     faults: Vec<Fault>,
+    /// The links as they were measured.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    regions: Option<regions::Distance>,
     returns: Vec<resources::Return>,
     attack: attacks::Total,
     attacks: Vec<attacks::Attack>,
@@ -232,9 +235,10 @@ fn asks_per_request(Measurements { asks, offered, .. }: &Measurements) -> f64 {
     asks.saturating_sub(offered.rig_asks) as f64 / (requests as u64 + offered.funding_reads).max(1) as f64
 }
 
-fn bottlenecks(offered: &Offered) -> Vec<String> {
+fn bottlenecks(measured: &Measurements) -> Vec<String> {
+    let offered = &measured.offered;
     let delays_s = offered.delays_s.iter().map(|(queue, delay_s)| (queue.as_str(), delay_s.p99));
-    let delays_s = delays_s.chain([("load", offered.lateness_s)]);
+    let delays_s = delays_s.chain([("load", offered.lateness_s), ("links", regions::excess_s(measured))]);
     delays_s.filter(|&(_, delay_s)| delay_s > OWN_DELAY_S).map(|(part, _)| part.to_owned()).collect()
 }
 
@@ -268,9 +272,11 @@ impl Report {
             .chain(operator.unpaid_pad())
             .chain(attacks::errors(measured))
             .chain(missing_faults(measured))
+            .chain(regions::errors(measured))
             .collect();
         let (largest_node, node_peak_rss_mb) = resources::largest_node(measured).unzip();
         let report = Self {
+            regions: regions::distance(measured),
             returns: resources::returns(measured),
             limits: Vec::new(),
             limits_held: false,
@@ -334,7 +340,7 @@ impl Report {
                 peak_rss_mb: rounded(offered.peak_rss_mb),
                 max_lateness_s: rounded(offered.lateness_s),
                 delay_s: offered.delays_s.clone(),
-                bottlenecks: bottlenecks(offered),
+                bottlenecks: bottlenecks(measured),
                 asks: offered.rig_asks,
             },
         };

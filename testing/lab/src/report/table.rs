@@ -4,7 +4,7 @@ use std::fmt;
 
 use veilpay_scenario::PadMode;
 
-use super::{Report, limits::Judged, resources::Return};
+use super::{Report, limits::Judged, regions::Link, resources::Return};
 use crate::measure::{Class, Fates, NEVER_S};
 
 fn seconds(value_s: f64) -> String {
@@ -44,6 +44,22 @@ impl Report {
                 f,
                 "{node}, restarted at {restarted_s:.0} s after a {}: {ready}{history}",
                 after.name()
+            )?;
+        }
+        Ok(())
+    }
+
+    fn write_regions(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Some(regions) = &self.regions else { return Ok(()) };
+        for Link { between: [one, other], probes, round_trip_ms, loss } in &regions.links {
+            let Some(ms) = round_trip_ms else { continue };
+            writeln!(
+                f,
+                "regions {one} and {other}: round trip p50 {} ms, p99 {} ms; {:.2}% lost each way, by {probes} probes; {}",
+                ms.p50,
+                ms.p99,
+                loss * 100.0,
+                regions.congestion_control
             )?;
         }
         Ok(())
@@ -133,6 +149,7 @@ impl fmt::Display for Report {
         if !harness.bottlenecks.is_empty() {
             writeln!(f, "THE BENCHMARK WAS A BOTTLENECK: {}", harness.bottlenecks.join(", "))?;
         }
+        self.write_regions(f)?;
         self.write_resources(f)?;
         self.write_limits(f)?;
         self.errors.iter().try_for_each(|error| writeln!(f, "ERROR: {error}"))?;

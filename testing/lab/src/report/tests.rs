@@ -2,10 +2,13 @@ use serde_json::{Value, json};
 use veilpay_adversary::Injection;
 use veilpay_scenario::{Attack, AttackKind, FaultKind};
 
+use veilpay_scenario::Regions;
+
 use super::*;
 use crate::{
     measure::{
-        AttackCounts, AttackOutcome, Attacked, Fates, Metric, Offered, Operations, Sample, waits_file,
+        AttackCounts, AttackOutcome, Attacked, Fates, Metric, Offered, Operations, RoundTrips, Sample,
+        waits_file,
     },
     milestone::Milestone,
     records::Records,
@@ -239,6 +242,27 @@ fn the_report_says_which_parts_of_the_benchmark_held_the_run_up() {
     assert_eq!(report(&measured).harness.bottlenecks, ["verifiers"]);
     measured.offered.lateness_s = 1.0;
     assert!(report(&measured).to_string().contains("THE BENCHMARK WAS A BOTTLENECK: verifiers, load\n"));
+}
+
+#[test]
+fn links_that_were_better_than_the_scenarios_are_an_error() {
+    let mut measured = measured();
+    measured.scenario.regions =
+        Some(Regions { round_trip_ms: [90.0, 145.0, 240.0], loss: 0.01, mbit_s: 10.0 });
+    let trips = |ms, lost: usize| RoundTrips { sent: 10_000, times_ms: vec![ms; 10_000 - lost] };
+    measured.round_trips = [trips(91.0, 199), trips(146.0, 170), trips(241.0, 400)];
+    assert_eq!(report(&measured).errors, [""; 0]);
+    assert_eq!(as_json(&measured)["regions"]["links"][0]["loss"], 0.01);
+
+    measured.round_trips = [trips(0.2, 199), trips(146.0, 0), trips(241.0, 10_000)];
+    assert_eq!(
+        report(&measured).errors,
+        [
+            "between regions 0 and 1, a round trip took only 0.2 ms",
+            "between regions 0 and 2, only 0 of 10000 probes were lost, and not about 199",
+            "between regions 1 and 2, no probe came back"
+        ]
+    );
 }
 
 #[test]

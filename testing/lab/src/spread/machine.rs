@@ -3,12 +3,13 @@
 use std::{
     fs,
     sync::Arc,
+    thread::available_parallelism,
     time::{Duration, Instant},
 };
 
 use alloy_primitives::{U256, uint};
 use anyhow::{Context, Result, ensure};
-use futures::future::{join_all, try_join_all};
+use futures::future::{OptionFuture, join_all, try_join_all};
 use tokio::{
     task::{JoinSet, spawn_blocking},
     time::{sleep, timeout_at},
@@ -23,6 +24,7 @@ use veilpay_protocol::Network;
 use super::{
     NETWORK_FILE, RECORDS_DIR, RunArgs,
     nodes::{Nodes, until_ready},
+    probes::Probes,
 };
 use crate::{
     bench::Lead,
@@ -44,6 +46,7 @@ use crate::{
 const KEEPERS: usize = 2;
 /// Time for every machine to hear of the start.
 const START_AHEAD_S: u32 = 3;
+const CONGESTION_CONTROL: &str = "/proc/sys/net/ipv4/tcp_congestion_control";
 /// 10,000 ether for each node.
 const GAS_MONEY_WEI: U256 = uint!(10_000_000_000_000_000_000_000_U256);
 
@@ -55,6 +58,7 @@ pub struct Machine {
     /// Of the fronts. A shard has a file of its own.
     recorder: Recorder,
     shard: Option<Shard>,
+    probes: Option<Probes>,
     began: Instant,
     _copying: JoinSet<()>,
 }
@@ -84,7 +88,8 @@ impl Machine {
             plan.all(Service::Load).position(|load| load.host == *host).map(|index| Shard { index, count });
         sampler.fronts(shard.is_some());
         let mut copying = JoinSet::new();
-        if shard.is_some_and(|shard| shard.index < KEEPERS) {
+        // A namespace cannot be lost.
+        if shard.is_some_and(|shard| shard.index < KEEPERS) && plan.emulation.is_none() {
             for remote in remotes.all.iter().filter(|remote| remote.writer != records.writer) {
                 let (remote, dir) = (remote.clone(), records.dir.clone());
                 copying.spawn(async move { remote.keep_copying(&dir).await });
@@ -96,10 +101,21 @@ impl Machine {
             plan.records_all,
             recorder.sampling(plan.sample),
         )?;
+        let probes = Probes::start(&plan, host)?;
         let (host, logs, supervisor) = (host.clone(), args.logs.clone(), Arc::new(supervisor));
         let nodes =
             Nodes { plan: plan.clone(), host, dir, logs, supervisor, sampler, others: Default::default() };
-        Ok(Self { plan, records, remotes, nodes, recorder, shard, began: Instant::now(), _copying: copying })
+        Ok(Self {
+            plan,
+            records,
+            remotes,
+            nodes,
+            recorder,
+            shard,
+            probes,
+            began: Instant::now(),
+            _copying: copying,
+        })
     }
 
     /// Plays this machine's part. The nodes go on running afterwards, even if it fails.
@@ -113,6 +129,7 @@ impl Machine {
     }
 
     async fn play(&self) -> Result<()> {
+        OptionFuture::from(self.probes.as_ref().map(Probes::check)).await.transpose()?;
         self.nodes.start_ledger().await?;
         if self.shard.is_some_and(Shard::is_lead) {
             self.deploy().await.context("cannot deploy the contracts")?;
@@ -170,7 +187,11 @@ impl Machine {
                 }
             };
             let timing = delays.sample("fronts", on_runtime(supervisor.proxies.clone()));
-            tokio::join!(supervisor.play(clock.instant(0.0)), keep_saving, timing)
+            let probing = async {
+                clock.until(0.0).await;
+                OptionFuture::from(self.probes.as_ref().map(Probes::measure)).await
+            };
+            tokio::join!(supervisor.play(clock.instant(0.0)), keep_saving, timing, probing)
         };
         tokio::select! {
             ended = self.until_ended() => ended?,
@@ -182,6 +203,9 @@ impl Machine {
             mishaps,
             rig_asks: supervisor.asks.count(),
             fronts_delay_s: delays.percentiles().remove("fronts"),
+            round_trips: OptionFuture::from(self.probes.as_ref().map(Probes::finish))
+                .await
+                .unwrap_or_default(),
         })
     }
 
@@ -259,14 +283,26 @@ impl Machine {
                 "every answer was checked, but only the votes for one handle and the shares for one request in {count}"
             )),
         };
-        let measured = Measurements {
+        let mut measured = Measurements {
             commit: self.plan.commit.clone(),
             machines: self.plan.machines.len(),
             cores: self.plan.cores(),
+            congestion_control: fs::read_to_string(CONGESTION_CONTROL).unwrap_or_default().trim().into(),
             notes: Vec::from_iter(sampled),
             ..Measurements::new(self.plan.scenario.clone())
         };
+        if let Some(emulation) = &self.plan.emulation {
+            let note = format!("the regions were emulated, with {} network namespaces", measured.machines);
+            measured.notes.push(note);
+            measured.congestion_control.clone_from(&emulation.congestion_control);
+            (measured.machines, measured.cores) = (1, available_parallelism().map_or(1, usize::from));
+        }
         lead.measure(&mut target, measured).await?;
+        self.records.note(Milestone::Saved, &())?;
+        if self.plan.emulation.is_some() {
+            // Whoever made the namespaces stops the nodes first, and then checks.
+            return Ok(());
+        }
 
         let (history, report) = (self.records.dir.clone(), self.nodes.logs.join("report.json"));
         // The figures come first, so that they are there even if the check runs out of memory.

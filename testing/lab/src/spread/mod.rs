@@ -5,6 +5,7 @@
 
 mod machine;
 mod nodes;
+mod probes;
 mod status;
 
 use std::{fs, path::PathBuf, sync::Arc, time::Duration};
@@ -23,7 +24,7 @@ use crate::{
     report::{self, Outcome},
 };
 
-const RECORDS_DIR: &str = "records";
+pub const RECORDS_DIR: &str = "records";
 const NETWORK_FILE: &str = "network.toml";
 
 #[derive(Debug, Subcommand)]
@@ -105,12 +106,12 @@ pub async fn run(command: Command, stop: CancellationToken) -> Result<Outcome> {
 }
 
 fn plan(args: &PlanArgs) -> Result<Outcome> {
-    let read = || anyhow::Ok(toml::from_str::<Layout>(&fs::read_to_string(&args.layout)?)?);
-    let layout = read().with_context(|| format!("{} is not a layout", args.layout.display()))?;
+    let layout = Layout::read(&args.layout)?;
     let plan = Plan::new(args.scenario.read()?, &layout, &args.hosts, args.first_port)?.save(&args.plan)?;
-    for plan::Machine { host, cores } in &plan.machines {
+    for plan::Machine { host, cores, region } in &plan.machines {
         let names: Vec<_> = plan.processes_on(host).map(plan::Process::name).collect();
-        veilpay_node::process::print(format!("{host:<16}{cores:>3} cores  {}", names.join(" ")))?;
+        let region = region.map(|region| format!("region {region}  ")).unwrap_or_default();
+        veilpay_node::process::print(format!("{host:<16}{cores:>3} cores  {region}{}", names.join(" ")))?;
     }
     veilpay_node::process::print(format!("{} machines, {} cores", plan.machines.len(), plan.cores()))?;
     Ok(Outcome::Passed)

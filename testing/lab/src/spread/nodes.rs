@@ -121,12 +121,13 @@ impl Nodes {
         fs::create_dir_all(&dir)?;
         network_file::write(&dir.join("network.toml"), &committee.on(&network.ledger, (&**network).into()))?;
 
+        let has_own_machine = self.plan.emulation.is_none();
         let mut config = NodeConfig {
             identity: self.plan.key_file(&process.name()),
             ledger: Some(self.plan.ledger_for(process, self.detours(id, self.plan.ledger_urls())?)),
             url: (process.service == Service::Spare).then(|| process.url()),
             // A gateway has no threads of its own for heavy work.
-            io_threads: (id.role == Role::Gateway)
+            io_threads: (id.role == Role::Gateway && has_own_machine)
                 .then(|| std::thread::available_parallelism().map_or(1, usize::from)),
             ..NodeConfig::new("network.toml", listen)
         };
@@ -136,7 +137,7 @@ impl Nodes {
         if id.role == Role::Operator {
             // A bad operator's cores help nobody, so it only holds its slots.
             let pad = self.plan.scenario.pad;
-            let pad = if process.service == Service::FaultyOperator {
+            let pad = if process.service == Service::FaultyOperator && has_own_machine {
                 Pad { mode: PadMode::Wait, ..pad }
             } else {
                 pad
@@ -147,6 +148,10 @@ impl Nodes {
             settings.extend(self.start_nats(process)?.map(|nats| ("nats".into(), nats.into())));
             config.roles.insert(subcommand.into(), settings.into());
             launch.pad = (!is_spare).then(|| (config_file.clone(), pad));
+        }
+        if id.role == Role::Key && !has_own_machine {
+            // Each would size itself for all of the machine.
+            config.roles.insert(subcommand.into(), toml::toml! { cores = 4 }.into());
         }
         config.write(&config_file)?;
         self.start_node(process, id, launch, listen).await
