@@ -3,7 +3,7 @@
 2027-01-04
 
 An attack has to hurt the network and not the benchmark, and the report has to show that it was real.
-[The benchmark's page](../docs/benchmark-load.md#attacks) says what each one does. These are the choices behind it.
+[The benchmark's page](../docs/benchmark.md#attacks) says what each one does. These are the choices behind it.
 
 **Operators are asked which of the attackers' handles they hold.** An operator owes pad only for the attackers' operations that
 it reached, and the ledger does not say which those are. Its own counters would, but then the check of the pad would compare an
