@@ -1,9 +1,10 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {Rosters} from "../src/committees/Rosters.sol";
 import {Veil, eint} from "../src/Veil.sol";
+import {Rosters} from "../src/committees/Rosters.sol";
 import {Assets} from "../src/token/Assets.sol";
+import {Balances} from "../src/token/Balances.sol";
 import {TestDollar} from "../src/token/TestDollar.sol";
 import {Token} from "../src/token/Token.sol";
 import {Proxy} from "../src/upgrades/Proxy.sol";
@@ -239,7 +240,7 @@ contract TokenTest is Network {
         _finalize(ANN, signatures);
         vm.prank(ANN);
         _finalize(ANN, signatures);
-        vm.assertTrue(token.movementOf(ANN, "a").kind == Token.Kind.Transfer);
+        vm.assertTrue(token.movementOf(ANN, "a").kind == Balances.Kind.Transfer);
     }
 
     function test_anAssetThatTakesAFeeOrCallsBackMintsNothing() public {
@@ -304,9 +305,9 @@ contract TokenTest is Network {
     }
 
     function test_whatWouldBeLostOrWouldNotFitIsRefused() public {
-        vm.expectPartialRevert(Token.InvalidRecipient.selector);
+        vm.expectPartialRevert(Balances.InvalidRecipient.selector);
         token.wrap("a", address(0), 1);
-        vm.expectPartialRevert(Token.InvalidRecipient.selector);
+        vm.expectPartialRevert(Balances.InvalidRecipient.selector);
         token.wrap("a", address(token), 1);
         vm.expectPartialRevert(Token.SupplyTooLarge.selector);
         token.wrap("a", BOB, type(uint64).max - 999);
@@ -383,9 +384,9 @@ contract TokenTest is Network {
         // The latest, or any that was ever asked for.
         uint256 count = _checks[from].length;
         eint check = _checks[from][kind == 4 ? count - 1 : amount % count];
-        Token.Spend memory spend = token.spendOf(from, check);
+        Balances.Spend memory spend = token.spendOf(from, check);
         bytes memory signatures = _attest(check);
-        if (spend.movement.kind == Token.Kind.None) {
+        if (spend.movement.kind == Balances.Kind.None) {
             vm.expectPartialRevert(Token.NoSpend.selector);
         } else if (eint.unwrap(spend.balance) != eint.unwrap(balance)) {
             vm.expectPartialRevert(Token.StaleBalance.selector);

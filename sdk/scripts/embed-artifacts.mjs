@@ -48,7 +48,7 @@ function hashesIn(folder, modules) {
   return { plain, payroll }
 }
 const firstCodes = [
-  hashesIn('artifacts', ['Readers', 'Staff', 'Money', 'Views', 'Payments', 'Office']),
+  hashesIn('artifacts', ['Keys', 'Readers', 'Staff', 'Money', 'Views', 'Payments', 'Office']),
   hashesIn('released/45467612', ['Readers', 'Staff', 'Money', 'Views', 'Payments', 'Office']),
   hashesIn('released/4cd33282', ['Readers', 'Staff', 'Views', 'Payments', 'Office']),
 ]

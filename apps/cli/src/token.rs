@@ -113,7 +113,7 @@ pub struct AtToken {
     /// A contract wallet that your key signs for
     #[arg(long, value_name = "ADDRESS")]
     wallet: Option<Address>,
-    /// Use the one key that the pages of 0.2.0 derived for all wallets that your key signs for
+    /// First move to this wallet all that 0.2.0 paid to one key for several wallets
     #[arg(long, requires = "wallet")]
     shared_key: bool,
     /// The address that was hired, if you have recovered it and work at that firm yourself
@@ -200,25 +200,9 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
     let (movement, order, to) = match command {
         Command::Create { asset, party, .. } => return output.result(&create(asset, &party, output).await?),
         Command::Balance(at) => {
-            let Holder { token, owner, worker, host, .. } = at.open().await?;
-            let [_, earlier] = host.readers();
-            if owner.address() == earlier {
-                output.warn("0.2.0 derived this key for all wallets that you sign for, so it may hold another's tokens");
-            } else if token.has_credited(earlier).await.map_err(of_token)? {
-                output.warn("this leaves out what your wallets got under 0.2.0. Give --wallet and --shared-key for that");
-            }
-            if at.wallet.is_none()
-                && let Some((firm, _)) = at.firm(host.clone()).await?
-                && let officers = firm.summary().await?.officers
-                && officers.employer != host.actor()
-                && host.reader_for(officers.employer) == officers.reader
-            {
-                output.warn(format!(
-                    "this leaves out the tokens of the wallet that you sign for. Give --wallet {}",
-                    officers.employer
-                ));
-            }
-            let held = async || token.balance(&owner).await.map_err(of_token);
+            let holder = at.open(output).await?;
+            let (account, Holder { token, worker, .. }) = (holder.account(&at).await?, holder);
+            let held = async || account.balance().await.map_err(of_token);
             let (balance, uncollected) = match &worker {
                 Some(it) => {
                     it.between_collections(async || anyhow::Ok((held().await?, Some(uncollected(it).await?))))
@@ -233,7 +217,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             let uncollected = uncollected.flatten();
             return output.result(&Report::Balance { balance, plain, asset: token.asset(), uncollected });
         }
-        Command::Remit(at) => return output.result(&remit(&at).await?),
+        Command::Remit(at) => return output.result(&remit(&at, output).await?),
         Command::Deposit { order, to } => (Movement::Wrap, order, to.to),
         Command::Send { order, to } => (Movement::Transfer, order, Some(to)),
         Command::Claim { typed, to, at } => return output.result(&claim(&at, typed, to.to, output).await?),
@@ -244,7 +228,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             (Movement::Unwrap, order, to.map(|it| it.address))
         }
     };
-    let holder = order.at.open().await?;
+    let holder = order.at.open(output).await?;
     let host = holder.host.clone();
     let moved = move_money(holder, movement, &order, to, output).await.and_then(|it| output.result(&it));
     conclude(&host, moved)
@@ -257,14 +241,12 @@ async fn move_money(
     to: Option<Address>,
     output: Output,
 ) -> Result<Report> {
-    // A derived key has no gas, so the ERC-20 never rests with it.
-    let wallet = order.at.wallet.filter(|_| holder.owner.address() != holder.signer.address());
-    let to = to.or(wallet.filter(|_| movement == Movement::Unwrap)).unwrap_or(holder.owner.address());
+    let to = to.unwrap_or(holder.owner);
     if movement == Movement::Wrap {
-        holder.owner = holder.signer.clone();
+        holder.owner = holder.signer.address();
     }
     let account = holder.account(&order.at).await?;
-    let Holder { token, owner, worker, signer, .. } = holder;
+    let Holder { token, worker, .. } = holder;
     output.progress("Waiting for finality");
     // Whether or not the spend needs the pay, or the ledger would show a bound on its amount.
     if let Some(worker) = worker.filter(|_| movement != Movement::Wrap)
@@ -273,16 +255,13 @@ async fn move_money(
     {
         // In this order, no pay is missed that another process collects meanwhile.
         let pay = uncollected(&worker).await?;
-        let held = token.balance(&owner).await.map_err(of_token)?.confidential;
+        let held = account.balance().await.map_err(of_token)?.confidential;
         if let Some(has) = pay.map(|pay| held.saturating_add(pay.0 as u64)).filter(|&has| has < order.amount)
         {
             return Err(of_token(Error::TooLittle { has }));
         }
         if pay != Some(Micros(0)) {
-            if owner.address() != signer.address() {
-                worker.declare_reader().await?;
-            }
-            output.progress(format!("Collected {} of pay", worker.collect(owner.address()).await?));
+            output.progress(format!("Collected {} of pay", worker.collect().await?));
         }
     }
     let outcome = account.make(movement, to, order.amount, &order.reference).await.map_err(of_token)?;
@@ -310,8 +289,8 @@ async fn refuse_unused(party: &Party, to: Address) -> Result<()> {
 }
 
 async fn claim(at: &AtToken, typed: Address, to: Option<Address>, output: Output) -> Result<Report> {
-    let holder = at.open().await?;
-    let to = to.unwrap_or(holder.owner.address());
+    let holder = at.open(output).await?;
+    let to = to.unwrap_or(holder.owner);
     if typed == to || !means(typed, to) {
         return Err(Exit::BadInput.because(format!("{typed} is not {to} with one or two wrong characters")));
     }
@@ -328,13 +307,13 @@ async fn claim(at: &AtToken, typed: Address, to: Option<Address>, output: Output
     Ok(Report::Claimed { claimed: account.claim(typed, to).await.map_err(of_token)?, to })
 }
 
-async fn remit(at: &AtToken) -> Result<Report> {
-    let Holder { host, owner, .. } = at.open().await?;
+async fn remit(at: &AtToken, output: Output) -> Result<Report> {
+    let Holder { host, owner, .. } = at.open(output).await?;
     let (firm, _) = at
         .firm(host)
         .await?
         .ok_or_else(|| Exit::BadInput.because("give --payroll, with a firm that pays in a token"))?;
-    Ok(Report::Remitted { remitted: firm.remit(owner.address()).await? })
+    Ok(Report::Remitted { remitted: firm.remit(owner).await? })
 }
 
 /// `None` if there is some, whose payslips this key cannot open.

@@ -41,6 +41,13 @@ pub(crate) mod token {
         function confidentialBalanceOf(address account) returns (bytes32);
         function creditsOf(address account, uint256 first, uint256 count)
             returns (uint64 deposited, uint256 total, bytes32[] page);
+        function readerOf(address account) returns (address);
+        function setReader(address reader);
+        function dedicate(address wallet);
+        function moveToWallet(address key, uint256 end);
+        function nonceOf(address signer) returns (uint256);
+        function relay(address signer, bytes call, uint64 expiresAt, bytes signature);
+        event ConfidentialTransfer(address indexed from, address indexed to, bytes32 indexed amount);
         function dedicatedTo(address key) returns (address);
         function formersOf(address account) returns (Former[]);
         struct Former {

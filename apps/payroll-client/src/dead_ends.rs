@@ -31,11 +31,9 @@ impl<H: Host> Firm<H> {
             .collect())
     }
 
-    /// Where the employer's own money goes. Spending takes a key, so a contract wallet's goes to its reader.
-    pub async fn employers_purse(&self) -> Result<Address, Error> {
-        let officers = self.summary().await?.officers;
-        let is_wallet = is_contract(&self.host.codes(&[officers.employer]).await?[0]);
-        Ok(if is_wallet { officers.reader } else { officers.employer })
+    /// Whether `address` is a contract, and so needs a key that reads for it.
+    pub async fn is_wallet(&self, address: Address) -> Result<bool, Error> {
+        Ok(is_contract(&self.host.codes(&[address]).await?[0]))
     }
 
     pub(crate) async fn refuse_dead_ends(&self, addresses: &[Address]) -> Result<(), Error> {

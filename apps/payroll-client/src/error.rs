@@ -87,10 +87,10 @@ pub enum Error {
     DeadEnd(Address),
     #[error("that is the address that you use now. Name one with another key")]
     OwnSpare,
-    #[error(
-        "the wallet's tokens would go to {0}, which is another signer's reader. That signer must make this change"
-    )]
-    OtherSignersReader(Address),
+    #[error("{key} has said that its tokens are those of {wallet}, so only that wallet can move them")]
+    HeldForAnother { key: Address, wallet: Address },
+    #[error("{0} holds the tokens of several wallets, so they move only through a firm that named it")]
+    SharedReader(Address),
     #[error(
         "this key is not the one that was hired, so say whether its tokens go to the recovery address too"
     )]
@@ -239,17 +239,20 @@ fn explain(refusal: &Refusal) -> String {
             it.debtors
         ),
         Refusal::NotAToken(it) => format!("{} is not a token of this network", it.token),
-        Refusal::InvalidPayee(it) => format!("{} has no key, so it could never spend tokens", it.payee),
+        Refusal::InvalidPayee(it) => format!("{} is a contract, and could spend no tokens. If it is a wallet, it must first look at its balance in this token", it.payee),
         Refusal::LimitNotFunded(_) => "the employer has not yet funded this credit limit".into(),
         Refusal::TooManyRunsDue(_) => "32 runs are due, which must be released first".into(),
         Refusal::BalanceFull(it) => format!("{} can get no more payments from this firm", it.account),
         Refusal::OtherRecipient(it) => {
             format!(
-                "nothing was moved, since {} has meanwhile become the key that gets this worker's money",
+                "nothing was moved, since {} now acts for this worker",
                 it.recipient
             )
         }
-        Refusal::NoKeyToSpendWith(it) => format!("{} must first name a key that reads for it", it.wallet),
+        Refusal::ReaderOutdated(_) => "the employer's wallet must first open the firm, which gives it a new reader".into(),
+        Refusal::InvalidSpare(it) => format!("{} cannot be a spare. Name another key, or a wallet", it.spare),
+        Refusal::NotTheSpare(it) => format!("no officer of this firm has named {} as its spare", it.sender),
+        Refusal::NoSharedReader(it) => format!("this firm cannot move the tokens of {}. Try another that named it", it.key),
         Refusal::RunHeld(it) => format!("run {} is held, and an officer must release it", it.run),
         Refusal::FundingExpired(_) => "the proof of funds has expired; ask again".into(),
         Refusal::CoverMissing(it) => format!("{} has drawn an advance meanwhile; ask again", it.account),

@@ -25,7 +25,7 @@ const IN_FLIGHT: usize = 32;
 pub(crate) const TRIES_UNDER_CHANGE: usize = 16;
 const READS_UNDER_CHANGE: usize = 5;
 /// How long a signature that is sent at once stays good.
-const VALIDITY_S: u64 = 3_600;
+pub(crate) const VALIDITY_S: u64 = 3_600;
 /// So often an approval may wait for finality before its last step is sent: for deposits, covers and renewals.
 const FINALITIES_PER_APPROVAL: u64 = 8;
 

@@ -19,7 +19,7 @@ pub trait Host: Clone {
         self.sender()
     }
 
-    /// The key with which the host reads for the actor. After a wallet's change of signer, it is not the firm's reader.
+    /// The key with which the host reads for the actor. A firm may name another.
     fn reader(&self) -> Address {
         self.sender()
     }
@@ -72,7 +72,7 @@ pub trait Host: Clone {
         topics: Vec<Option<B256>>,
     ) -> Result<Vec<TxLog>, HostError>;
 
-    /// The network's first block, and its newest final one. Only a host that recovers workers needs this and the next.
+    /// The network's first block, and its newest final one. Only a host that moves the tokens of former keys needs this and the next.
     async fn final_blocks(&self) -> Result<(u64, u64), HostError> {
         Err(HostError::Pruned)
     }
@@ -95,6 +95,16 @@ pub trait Host: Clone {
     /// made at once, and the host lets into the ledger's pool as many as suit it. It sends nothing unless
     /// [`check_version`](Self::check_version) passes.
     async fn send(&self, to: Address, data: Bytes, gas: Option<u64>) -> Result<Vec<Log>, HostError>;
+
+    /// The same for a call to a token. A relayer pays for it only as that of a `worker`: a firm, and an address that it hired.
+    async fn send_to_token(
+        &self,
+        token: Address,
+        data: Bytes,
+        _worker: Option<(Address, Address)>,
+    ) -> Result<Vec<Log>, HostError> {
+        self.send(token, data, None).await
+    }
 
     /// The same from the actor's own account, for a contract that takes no signed calls.
     async fn send_as_actor(&self, to: Address, data: Bytes) -> Result<Vec<Log>, HostError> {

@@ -22,6 +22,7 @@ mod history;
 mod host;
 mod job;
 mod lineage;
+mod log_search;
 mod message;
 mod moving;
 mod outsider;
@@ -32,6 +33,7 @@ mod statement;
 mod typos;
 mod unpaid;
 mod version;
+mod wallet;
 mod witness;
 mod worker;
 
@@ -47,9 +49,7 @@ pub use funds::Funds;
 pub use history::Posting;
 pub use host::{Host, HostError, Opened, Opening, Plaintext, TxLog};
 pub use job::{Job, PayPeriod, Payday, PaymentId, Withdrawal};
-pub use message::{
-    Message, Network, earlier_reader_secret, exposes_earlier_reader, has_secret, reader_secret,
-};
+pub use message::{Message, Network, earlier_reader_secrets, reader_secret};
 pub use moving::{Intent, Move, OldBonuses, OldFirm, Predecessor, Stage, check_cutoff};
 pub use progress::Progress;
 pub use secret::Names;
@@ -60,5 +60,6 @@ pub use veilpay_payroll_rules::{
     sheet::{Amounts, Items, NewTerms, Newcomer, Pay},
 };
 pub use version::check_version;
+pub use wallet::{Left, Wallet, Why};
 pub use witness::{Sum, Unit};
 pub use worker::{Holder, WholeYear, Worker};

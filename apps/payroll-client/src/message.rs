@@ -25,6 +25,8 @@ sol! {
     #[derive(Serialize)]
     struct PayrollCall { address signer; bytes call; uint256 nonce; uint64 expiresAt; }
     #[derive(Serialize)]
+    struct TokenCall { address signer; bytes call; uint256 nonce; uint64 expiresAt; }
+    #[derive(Serialize)]
     struct PayrollOffice { address employer; address approver; address reader; uint64 termsVersion; }
     #[derive(Serialize)]
     struct PayrollReader { address account; address owner; }
@@ -42,7 +44,7 @@ pub struct Message {
 }
 
 impl Message {
-    /// What an employer signs once in a session. [`reader_secret`] makes its firms' reader from the signature.
+    /// What an employer with a plain key signs once in a session. [`reader_secret`] makes its firms' reader from the signature.
     pub fn sign_in(network: &Network) -> Self {
         let purpose = "Read all figures of my firms. Sign this only on a payroll page that you trust.".into();
         Self::new(network, network.executor, &PayrollKey { purpose })
@@ -76,28 +78,17 @@ impl Message {
     }
 }
 
-/// The secret key of a reader, from a signature of [`Message::sign_in`] by a plain key, or by a contract `wallet`.
-/// One key may sign alike for several wallets, and a multisig's signature is secret only as a whole.
-pub fn reader_secret(signature: &[u8], wallet: Option<Address>) -> B256 {
+/// The secret key of a reader, from a plain key's signature of [`Message::sign_in`]. A contract wallet's signature may be
+/// public, or differ each time, so its reader is a random key.
+pub fn reader_secret(signature: &[u8]) -> B256 {
     // Wallets differ in how they write a key's last byte.
+    keccak256(&signature[..signature.len().min(KEY_SIGNATURE - 1)])
+}
+
+/// Those that 45467612 and 0.2.0 derived from a contract wallet's signature. They only serve to hand it their tokens.
+pub fn earlier_reader_secrets(signature: &[u8], wallet: Address) -> [B256; 2] {
     let signed = if signature.len() == KEY_SIGNATURE { &signature[..KEY_SIGNATURE - 1] } else { signature };
-    keccak256([wallet.as_ref().map_or(&[][..], |it| it.as_slice()), signed].concat())
-}
-
-/// The one that 0.2.0 derived, which firms may still name. For a plain key it is the same.
-pub fn earlier_reader_secret(signature: &[u8]) -> B256 {
-    reader_secret(&signature[..signature.len().min(KEY_SIGNATURE)], None)
-}
-
-/// Whether [that one](earlier_reader_secret) follows from less than this signature, or from public data.
-pub fn exposes_earlier_reader(signature: &[u8]) -> bool {
-    signature.len() > KEY_SIGNATURE || !has_secret(signature)
-}
-
-/// Whether some key's signature is in it. A wallet that approves on the chain gives nothing, or only addresses and
-/// offsets, each of which is padded with 12 zeros or more.
-pub fn has_secret(signature: &[u8]) -> bool {
-    signature.windows(KEY_SIGNATURE - 1).any(|it| it.iter().filter(|&&byte| byte == 0).count() < 12)
+    [keccak256([wallet.as_slice(), signed].concat()), reader_secret(signature)]
 }
 
 /// From `Name(type name,type name)`.
@@ -111,26 +102,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_wallets_reader_takes_its_address_and_every_owners_signature() {
-        let [one, two] = [1, 2].map(|it| Some(Address::repeat_byte(it)));
-        let pair = |second| [[7; 65], [second; 65]].concat();
-        assert_ne!(reader_secret(&[7; 65], one), reader_secret(&[7; 65], two));
-        assert_ne!(reader_secret(&pair(8), one), reader_secret(&pair(9), one));
-        assert_ne!(reader_secret(&pair(8), one), reader_secret(&[7; 65], one));
-    }
-
-    #[test]
-    fn an_approval_on_the_chain_holds_no_secret() {
-        let approval = [&Address::repeat_byte(1).into_word()[..], &[0; 32], &[1]].concat();
-        assert!(!has_secret(&[]) && !has_secret(&approval.repeat(3)));
-        assert!(has_secret(&[7; 64]) && has_secret(&[approval, vec![7; 65]].concat()));
-    }
-
-    #[test]
-    fn the_readers_of_0_2_0_can_still_be_derived() {
+    fn the_readers_of_earlier_releases_can_still_be_derived() {
+        let (wallet, then) = (Address::repeat_byte(7), keccak256([7; 64]));
         let ending_in = |last| [&[7; 64][..], &[last]].concat();
-        let then = keccak256([7; 64]);
-        assert_eq!([0, 27].map(|it| reader_secret(&ending_in(it), None)), [then; 2]);
-        assert_eq!([64, 65, 130].map(|length| earlier_reader_secret(&vec![7; length])), [then; 3]);
+        assert_eq!([0, 27].map(|it| reader_secret(&ending_in(it))), [then; 2]);
+        for (length, signed) in [(64, 64), (65, 64), (130, 130)] {
+            assert_eq!(
+                earlier_reader_secrets(&vec![7; length], wallet),
+                [keccak256(vec![7; 20 + signed]), then]
+            );
+        }
     }
 }

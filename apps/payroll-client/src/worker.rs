@@ -36,25 +36,52 @@ impl<H: Host> Worker<H> {
         Ok(Self { account: firm.account_of(address).await?, firm })
     }
 
-    /// The net pay that a backed firm has paid, and that [`collect`](Self::collect) has not moved into its token yet.
+    /// The net pay that a backed firm has paid, and that [`collect`](Self::collect) has not moved into its token yet. For
+    /// a reader that is newer than that pay, it takes a transaction.
     pub async fn uncollected(&self) -> Result<Micros, Error> {
         let (firm, account, reader) = (&self.firm, self.account, self.record().await?.reader);
-        let it = firm.view(Contract::uncollectedOfCall { account }).await?;
-        let open = async |balance: B256| {
-            if balance.is_zero() || it.funded == it.collected {
-                return Ok(0);
+        for _ in 0..TRIES_UNDER_CHANGE {
+            let it = firm.view(Contract::uncollectedOfCall { account }).await?;
+            if it.funded == it.collected {
+                return Ok(Micros(0));
             }
-            let shows_it = |posting: &Posting| posting.sums()[0] == balance;
-            let postings = firm.postings(account, 0, |found| found.iter().any(shows_it)).await?;
-            match postings.into_iter().find(shows_it) {
-                Some(Posting { payslip, .. }) if firm.has_granted(reader, &payslip).await? => {
-                    Ok(firm.open_list(reader, &payslip).await?[6])
-                }
-                _ => Err(Error::Unreadable(account)),
+            let both =
+                futures::try_join!(self.balance(reader, it.funded), self.balance(reader, it.collected))?;
+            if let (Some(funded), Some(collected)) = both {
+                return Ok(Micros(funded - collected));
             }
+            if firm.host.check_version().await.is_err() {
+                return Err(Error::Unreadable(account));
+            }
+            self.sum_up().await?;
+            let sums = firm.view(Contract::sumsOfCall { account, year: 0 }).await?;
+            firm.send_as(reader, Contract::showUncollectedCall { account, sums }).await?;
+        }
+        Err(Error::KeepsChanging)
+    }
+
+    /// One of the worker's balances, if `reader` was granted it alone, or on a payslip that the ledger still has.
+    async fn balance(&self, reader: Address, handle: B256) -> Result<Option<i128>, Error> {
+        let firm = &self.firm;
+        if handle.is_zero() {
+            return Ok(Some(0));
+        }
+        // The token may have granted it first, as the amount of a first collection.
+        let granted = [abi::network::appThatGrantedCall { reader, list: vec![handle] }];
+        if !firm.view_at(firm.host.network().executor, &granted).await?[0].is_zero() {
+            return Ok(Some(firm.open_list(reader, &[handle]).await?[0]));
+        }
+        let shows_it = |posting: &Posting| posting.sums()[0] == handle;
+        let postings = match firm.postings(self.account, 0, |found| found.iter().any(shows_it)).await {
+            Err(Error::Host(HostError::Pruned)) => Vec::new(),
+            found => found?,
         };
-        let (funded, collected) = futures::try_join!(open(it.funded), open(it.collected))?;
-        Ok(Micros(funded - collected))
+        match postings.into_iter().find(shows_it) {
+            Some(Posting { payslip, .. }) if firm.has_granted(reader, &payslip).await? => {
+                Ok(Some(firm.open_list(reader, &payslip).await?[6]))
+            }
+            _ => Ok(None),
+        }
     }
 
     /// Runs `read` until no pay was collected while it ran. So what it finds in the token and in the firm adds up.
@@ -74,8 +101,7 @@ impl<H: Host> Worker<H> {
     }
 
     /// Moves all of that into the token, where it can be spent. Gives what this call moved.
-    /// A contract wallet's pay goes to `reader`, or nowhere.
-    pub async fn collect(&self, reader: Address) -> Result<Micros, Error> {
+    pub async fn collect(&self) -> Result<Micros, Error> {
         let (firm, account) = (&self.firm, self.account);
         self.sum_up().await?;
         let it = firm.view(Contract::uncollectedOfCall { account }).await?;
@@ -88,9 +114,8 @@ impl<H: Host> Worker<H> {
                 .await
                 .is_ok_and(|now| now.collected == it.funded)
         };
-        let owner = self.record().await?.owner;
-        let to = if it.to == owner { owner } else { reader };
-        let logs = match firm.send_as(owner, Contract::collectCall { account, to, sums }).await {
+        let abi::Worker { owner: to, reader, .. } = self.record().await?;
+        let logs = match firm.send_as(to, Contract::collectCall { account, to, sums }).await {
             // Another process of the worker's came first at the relayer.
             Err(Error::Host(HostError::Unknown(_))) if is_collected().await => Vec::new(),
             sent => sent?,
@@ -98,7 +123,7 @@ impl<H: Host> Worker<H> {
         let Some(moved) = events::<Contract::Collected>(firm.address(), &logs).next() else {
             return Ok(Micros(0));
         };
-        Ok(Micros(firm.open_list(moved.to, &[moved.amount]).await?[0]))
+        Ok(Micros(firm.open_list(reader, &[moved.amount]).await?[0]))
     }
 
     /// The code of 0.2.0 let an employer leave more payments unsummed than a call can replay.
@@ -113,8 +138,11 @@ impl<H: Host> Worker<H> {
             last => (last?.iter().flat_map(Posting::sums).copied().collect(), 1),
         };
         for _ in 0..calls {
-            firm.send_as(self.record().await?.owner, Contract::sumUpCall { account, latest: latest.clone() })
-                .await?;
+            firm.send_as(
+                self.record().await?.reader,
+                Contract::sumUpCall { account, latest: latest.clone() },
+            )
+            .await?;
         }
         Ok(())
     }

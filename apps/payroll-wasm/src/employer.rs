@@ -34,8 +34,17 @@ pub(crate) enum Request {
     Cancel(ProposalFile),
     DepositReference(Cents, String),
     TakeDeposits(()),
-    /// Has the tokens that the page's reader holds for a contract wallet follow that to its next reader.
-    SecurePurse(()),
+    /// For the visitor's own office.
+    NameSpare {
+        #[ts(as = "Option<Hex>")]
+        spare: Option<Address>,
+        tokens_follow: bool,
+    },
+    /// Puts the visitor in the place of the officer who named it.
+    TakeOver {
+        #[ts(as = "Hex")]
+        reader: Address,
+    },
     Revoke(#[ts(as = "Hex")] Address),
     /// Does it, or gives its proposal if the firm has a second approver. With the version of the terms that its
     /// review showed, it does so only under those.
@@ -73,7 +82,8 @@ pub(crate) enum Answer {
     DepositReference(#[ts(as = "(String, Vec<Hex>)")] (String, Vec<Address>)),
     /// Whether there were any.
     TakeDeposits(bool),
-    SecurePurse(()),
+    NameSpare(()),
+    TakeOver(()),
     /// Whether the outsider held anything.
     Revoke(bool),
     Apply(Applied),
@@ -153,17 +163,7 @@ fn no_request() -> JsError {
 pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
     let employer = Employer::new(Firm::open(page.clone(), firm.parse()?).await?);
     let report = |progress| page.report(progress);
-    let request = from_str(&request)?;
-    // Each of these can lead to a credit for the employer.
-    if matches!(
-        request,
-        Request::Apply(Order::Job(Job::Pay(_) | Job::Withdraw(_)), _)
-            | Request::Finish(_)
-            | Request::Release(_)
-    ) {
-        employer.dedicate_purse(&[page.sender()]).await?;
-    }
-    json(match request {
+    json(match from_str(&request)? {
         Request::Name(()) => Answer::Name(employer.name().await?),
         Request::Staff(()) => Answer::Staff(employer.staff().await?),
         Request::PresentStaff(()) => {
@@ -189,7 +189,10 @@ pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
             let _ = employer.leave_proof().await;
             Answer::TakeDeposits(has_some)
         }
-        Request::SecurePurse(()) => employer.secure_purse(&[page.sender()]).await.map(Answer::SecurePurse)?,
+        Request::NameSpare { spare, tokens_follow } => {
+            employer.name_spare(spare, tokens_follow).await.map(Answer::NameSpare)?
+        }
+        Request::TakeOver { reader } => employer.take_over(reader).await.map(Answer::TakeOver)?,
         Request::Revoke(outsider) => Answer::Revoke(employer.revoke(outsider).await?),
         Request::Apply(order, reviewed) => {
             match employer.submit(&order.clone().job()?, None, reviewed, report).await? {

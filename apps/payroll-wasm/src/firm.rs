@@ -1,16 +1,15 @@
 //! What an auditor, a tax authority or anybody can ask of a firm.
 
-use alloy_primitives::{Address, B256, Bytes, aliases::U24};
+use alloy_primitives::{Address, B256, aliases::U24};
 use alloy_sol_types::SolEvent;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::from_str;
 use ts_rs::TS;
 use veilpay_payroll_client::{
-    Due, Error, Firm, Host, HostError, Message, PayPeriod, Taxes, Totals, Unpaid, abi::Contract,
-    earlier_reader_secret, exposes_earlier_reader, has_secret, reader_secret,
+    Due, Employer, Error, Firm, Host, HostError, PayPeriod, Taxes, Totals, Unpaid, abi::Contract,
 };
-use veilpay_payroll_rules::{Hex, Micros, Rate, WaitingTax, is_contract};
+use veilpay_payroll_rules::{Hex, Micros, Rate, WaitingTax};
 use wasm_bindgen::prelude::*;
 
 use crate::{Json, host::Page, json};
@@ -25,9 +24,8 @@ pub(crate) enum Request {
     /// What was sent to the firm, and is not in its treasury yet: a public sum, and a count of secret ones.
     Arrived(#[ts(as = "Hex")] Address),
     WaitingTaxes(()),
-    EmployersPurse(()),
-    /// Whether a token has anything for a key.
-    Holds(#[ts(as = "Hex")] Address, #[ts(as = "Hex")] Address),
+    /// Those of the employer and of the second approver.
+    Spares(()),
     Unpaid(PayPeriod),
     /// The keys of the worker that an address was hired as, or has recovered, if any.
     Keys(#[ts(as = "Hex")] Address),
@@ -53,8 +51,7 @@ pub(crate) enum Answer {
     Due(Due),
     Arrived((Micros, usize)),
     WaitingTaxes(Vec<WaitingTax>),
-    EmployersPurse(#[ts(as = "Hex")] Address),
-    Holds(bool),
+    Spares(#[ts(as = "(Option<Hex>, Option<Hex>)")] [Option<Address>; 2]),
     Unpaid(Unpaid),
     Keys(Option<Keys>),
     Mistyped(#[ts(as = "Option<Hex>")] Option<Address>),
@@ -154,8 +151,7 @@ pub async fn as_anyone(page: Page, firm: String, request: String) -> Json {
         Request::Due(()) => Answer::Due(firm.due().await?),
         Request::Arrived(token) => Answer::Arrived(firm.credits_of(token, firm.address()).await?),
         Request::WaitingTaxes(()) => Answer::WaitingTaxes(firm.waiting_taxes().await?),
-        Request::EmployersPurse(()) => Answer::EmployersPurse(firm.employers_purse().await?),
-        Request::Holds(token, key) => Answer::Holds(firm.holds(token, key).await?),
+        Request::Spares(()) => Answer::Spares(Employer::new(firm).spares().await?),
         Request::Unpaid(period) => Answer::Unpaid(firm.staff_without(&period).await?),
         Request::Keys(address) => match firm.account_of(address).await {
             Err(Error::NotAWorker(_)) => Answer::Keys(None),
@@ -209,16 +205,4 @@ async fn last_revocation(page: &Page, firm: &Firm<Page>, since: u64) -> Result<O
 /// The contract has the zero address for nobody.
 pub(crate) fn given(address: Address) -> Option<Address> {
     (!address.is_zero()).then_some(address)
-}
-
-/// Has the page's sender sign in, and gives the secret keys of its reader and of that of 0.2.0, whether that
-/// is exposed, and whether the signature has a secret.
-#[wasm_bindgen]
-pub async fn sign_in(page: Page) -> Json {
-    let signature: Bytes = page.sign(page.sender(), &Message::sign_in(&page.network())).await?;
-    let is_exposed = exposes_earlier_reader(&signature);
-    // A wallet has no code before its first transaction.
-    let is_wallet = is_exposed || is_contract(&page.codes(&[page.sender()]).await?[0]);
-    let present = reader_secret(&signature, is_wallet.then(|| page.sender()));
-    json((present, earlier_reader_secret(&signature), is_exposed, has_secret(&signature)))
 }

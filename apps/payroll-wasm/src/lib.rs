@@ -10,6 +10,7 @@ mod moving;
 mod plan;
 #[cfg(test)]
 mod tests;
+mod wallet;
 mod worker;
 
 use serde::Serialize;

@@ -5,7 +5,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::from_str;
 use ts_rs::TS;
-use veilpay_payroll_client::{Error, Firm, Holder, PayPeriod, Payslip, Worker, abi::Contract};
+use veilpay_payroll_client::{Error, Firm, PayPeriod, Payslip, Worker, abi::Contract};
 use veilpay_payroll_rules::{Cents, Hex, Micros};
 use wasm_bindgen::prelude::*;
 
@@ -26,16 +26,13 @@ pub(crate) enum Request {
     Headroom(()),
     Owed(()),
     Uncollected(()),
-    /// With the key that reads.
-    Collect(#[ts(as = "Hex")] Address),
+    Collect(()),
     Advance(Cents, String),
     NameSpare {
         #[ts(as = "Option<Hex>")]
         spare: Option<Address>,
         tokens_follow: Option<bool>,
     },
-    /// Says that the key which the page has derived holds only its wallet's tokens, unless it has said anything.
-    DeclareReader(()),
     /// Takes over from the worker whose key is lost.
     Recover {
         #[ts(as = "Hex")]
@@ -62,7 +59,6 @@ pub(crate) enum Answer {
     /// Whether this request drew it.
     Advance(bool),
     NameSpare(()),
-    DeclareReader(()),
     /// The former keys that may still hold tokens.
     Recover(#[ts(as = "Vec<Hex>")] Vec<Address>),
 }
@@ -169,20 +165,11 @@ pub async fn as_worker(page: Page, firm: String, request: String, hired_as: Opti
         }
         Request::Owed(()) => Answer::Owed(worker.owed().await?),
         Request::Uncollected(()) => Answer::Uncollected(worker.uncollected().await?),
-        Request::Collect(reader) => Answer::Collect(worker.collect(reader).await?),
+        Request::Collect(()) => Answer::Collect(worker.collect().await?),
         Request::Advance(cents, reference) => Answer::Advance(worker.advance(cents, &reference).await?),
         Request::NameSpare { spare, tokens_follow } => {
-            let record = worker.record().await?;
-            let is_derived = worker.recipient().await? != record.owner;
-            let is_undeclared = record.owner == worker.account() && worker.holder().await?.is_none();
-            let holder = tokens_follow.or(is_undeclared.then_some(true)).map(|follow| match follow {
-                true if is_derived => Holder::Wallet,
-                true => Holder::Worker,
-                false => Holder::Helper,
-            });
-            worker.name_spare(spare, holder).await.map(Answer::NameSpare)?
+            worker.name_spare(spare, tokens_follow).await.map(Answer::NameSpare)?
         }
-        Request::DeclareReader(()) => worker.declare_reader().await.map(Answer::DeclareReader)?,
         Request::Recover { reader, are_lost, .. } => {
             Answer::Recover(worker.recover(visitor, reader, are_lost).await?)
         }

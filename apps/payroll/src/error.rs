@@ -135,7 +135,9 @@ pub enum Error {
     LimitNotCovered { limit: Cents, net: Micros },
     #[error("{}", over_limit(*.asked, *.headroom))]
     OverLimit { asked: Cents, headroom: Micros },
-    #[error("this needs the key of {0}")]
+    #[error(
+        "this needs the key of {0}. If that reads for your wallet's firm, `veilpay payroll reader` replaces it"
+    )]
     NoKey(Address),
     #[error(transparent)]
     Firm(#[from] veilpay_payroll_client::Error),

@@ -23,7 +23,7 @@ use veilpay_chain::{Rpc, RpcError, SendError, Sender, Tag, Tx, Watcher, until_fo
 use veilpay_client::{AppCode, Client, Error as ClientError, carry_inputs};
 use veilpay_payroll_client::{
     Employer, Founding, Host, HostError, Message, Network, Opened, Opening, Plaintext, TxLog, check_version,
-    earlier_reader_secret, reader_secret,
+    earlier_reader_secrets, reader_secret,
 };
 use veilpay_payroll_rules::is_contract;
 use veilpay_protocol::{Handle, Identity, Input, code_name};
@@ -71,8 +71,8 @@ pub struct Native(Arc<Shared>);
 struct Shared {
     client: Client,
     keys: Keys,
-    /// The present one, and that of 0.2.0. They differ only for a contract wallet.
-    readers: [Arc<Identity>; 2],
+    reader: Arc<Identity>,
+    earlier_readers: Vec<Arc<Identity>>,
     timeout: Duration,
     /// Only whoever sends transactions has to follow the ledger's blocks.
     sender: OnceCell<Sender>,
@@ -119,12 +119,13 @@ struct PendingBlock {
 impl Native {
     /// `timeout` is for each decryption, and each wait for a transaction.
     pub fn new(client: Client, keys: Keys, timeout: Duration) -> Self {
-        let readers = readers_of(&client, &keys.own, keys.wallet);
+        let (reader, earlier_readers) = readers_of(&client, &keys.own, keys.wallet);
         let (pool, sender) = (Semaphore::new(TRANSACTIONS_IN_POOL), OnceCell::new());
         Self(Arc::new(Shared {
             client,
             keys,
-            readers,
+            reader,
+            earlier_readers,
             timeout,
             sender,
             relayer: OnceLock::new(),
@@ -151,24 +152,20 @@ impl Native {
         self.0.keys.wallet.unwrap_or(self.0.keys.own.address())
     }
 
-    /// The key that reads for this actor's firms. The pages derive the same one.
+    /// The key that reads for this actor's firms. For a plain key the pages derive the same one. For a contract wallet it
+    /// is the signer's own.
     pub fn reader(&self) -> Address {
-        self.readers()[0]
+        self.0.reader.address()
     }
 
-    /// That key, and the one that 0.2.0 derived for this signer and all its wallets, which a firm may still name.
-    pub fn readers(&self) -> [Address; 2] {
-        self.0.readers.each_ref().map(|it| it.address())
+    /// The keys that earlier releases derived from this signer's signature for a contract wallet, and gave its money.
+    pub fn earlier_readers(&self) -> Vec<Address> {
+        self.0.earlier_readers.iter().map(|it| it.address()).collect()
     }
 
-    /// The key that would read for another `wallet` that this one signs for.
-    pub fn reader_for(&self, wallet: Address) -> Address {
-        readers_of(self.client(), &self.0.keys.own, Some(wallet))[0].address()
-    }
-
-    /// Its own key, or one of its [`readers`](Self::readers).
+    /// Its own key, or one of its readers.
     pub fn key_of(&self, address: Address) -> Result<&Arc<Identity>, Error> {
-        let mut keys = [&self.0.keys.own].into_iter().chain(&self.0.readers);
+        let mut keys = [&self.0.keys.own, &self.0.reader].into_iter().chain(&self.0.earlier_readers);
         keys.find(|key| key.address() == address).ok_or(Error::NoKey(address))
     }
 
@@ -201,20 +198,13 @@ impl Native {
         Ok(())
     }
 
-    /// How the calls of `owner` reach `token`, unless it sends them itself. A `worker` who is paid in it can use the
-    /// network's relayer, after [`relay_without_gas`](Self::relay_without_gas).
-    pub fn token_relayer(&self, token: Address, owner: Address, worker: Option<Employee>) -> Option<Relayer> {
-        let (host, relayer) = (self.clone(), worker.and(self.0.relayer.get().cloned()));
-        if relayer.is_none() && owner == self.0.keys.own.address() {
-            return None;
-        }
+    /// How a `worker` who is paid in `token` uses the network's relayer, after [`relay_without_gas`](Self::relay_without_gas).
+    pub fn token_relayer(&self, token: Address, worker: Option<Employee>) -> Option<Relayer> {
+        let (host, relayer) = (self.clone(), worker.and(self.0.relayer.get().cloned())?);
         Some(Box::new(move |data| {
             let (host, relayer) = (host.clone(), relayer.clone());
             Box::pin(async move {
-                let sent = match relayer {
-                    Some(relayer) => host.pay_or_relay(&relayer, token, data, worker).await,
-                    None => host.transact(call_to(token, data)).await,
-                };
+                let sent = host.pay_or_relay(&relayer, token, data, worker).await;
                 sent.map_err(|error| match error {
                     Error::Refused(revert) => SendError::Reverted(revert).into(),
                     Error::NoRelayer => TokenError::NoRelayer,
@@ -498,6 +488,22 @@ impl Host for Native {
         sent.inspect_err(|_| _ = self.with_snapshot(|it| *it = Snapshot::default())).map_err(failure)
     }
 
+    async fn send_to_token(
+        &self,
+        token: Address,
+        data: Bytes,
+        worker: Option<(Address, Address)>,
+    ) -> Result<Vec<Log>, HostError> {
+        self.check_version().await?;
+        let sent = match self.0.relayer.get().zip(worker) {
+            Some((relayer, (firm, account))) => {
+                self.pay_or_relay(relayer, token, data, Some(Employee { firm, account })).await
+            }
+            None => self.transact(call_to(token, data)).await,
+        };
+        sent.inspect(|_| self.note_change()).map_err(failure)
+    }
+
     async fn sign(&self, signer: Address, message: &Message) -> Result<Bytes, HostError> {
         self.may_change().map_err(failure)?;
         let signer = if Some(signer) == self.0.keys.wallet { self.0.keys.own.address() } else { signer };
@@ -545,11 +551,20 @@ impl Host for Native {
     }
 }
 
-fn readers_of(client: &Client, signer: &Identity, wallet: Option<Address>) -> [Arc<Identity>; 2] {
+fn readers_of(
+    client: &Client,
+    signer: &Arc<Identity>,
+    wallet: Option<Address>,
+) -> (Arc<Identity>, Vec<Arc<Identity>>) {
     let signature = signer.sign(Message::sign_in(&network_of(client.network())).digest).0;
-    let wallet = wallet.filter(|it| *it != signer.address());
-    [reader_secret(signature.as_slice(), wallet), earlier_reader_secret(signature.as_slice())]
-        .map(|it| Identity::from_secret(&it.0).map(Arc::new).expect("nearly every hash is a key"))
+    let key =
+        |secret: B256| Identity::from_secret(&secret.0).map(Arc::new).expect("nearly every hash is a key");
+    match wallet.filter(|it| *it != signer.address()) {
+        Some(wallet) => {
+            (signer.clone(), earlier_reader_secrets(signature.as_slice(), wallet).map(key).into())
+        }
+        None => (key(reader_secret(signature.as_slice())), Vec::new()),
+    }
 }
 
 fn call_to(to: Address, data: Bytes) -> Tx {

@@ -11,11 +11,11 @@ use veilpay_protocol::{Handle, Identity};
 
 use crate::abi::TestDollar::{allowanceCall, approveCall, balanceOfCall};
 use crate::abi::Token::{
-    AssetRefused, Proof, SpendRequested, SupplyTooLarge, WrongAmountArrived, claimCall,
+    AssetRefused, Frozen, Proof, SpendRequested, SupplyTooLarge, WrongAmountArrived, claimCall,
     confidentialTransferCall, depositCall, depositorOfCall, feeOfCall, finalizeCall, formerUserOfCall,
-    isDepositedCall, movementOfCall, unwrapCall, wrapCall,
+    isDepositedCall, movementOfCall, readerOfCall, showCreditsCall, showMovementCall, unwrapCall, wrapCall,
 };
-use crate::{Error, Relayer, Token, relayed};
+use crate::{Balance, Error, Relayer, Token, relayed};
 
 const AMOUNT_LIMBS: u8 = 8;
 /// A credit is dearer if another lands first, and so is work that the quota no longer covers.
@@ -47,7 +47,9 @@ pub enum Outcome {
 /// One owner at one token.
 pub struct Account {
     token: Token,
-    owner: Arc<Identity>,
+    owner: Address,
+    /// It signs for the owner, and reads for it.
+    key: Arc<Identity>,
     sender: Sender,
     relayer: Option<Relayer>,
 }
@@ -70,7 +72,13 @@ struct Attempt<'a> {
 impl Account {
     /// The account of `owner`, who also pays the gas.
     pub fn new(token: Token, watcher: &Watcher, owner: Arc<Identity>) -> Self {
-        Self { token, sender: Sender::new(watcher, owner.clone()), owner, relayer: None }
+        Self {
+            token,
+            sender: Sender::new(watcher, owner.clone()),
+            owner: owner.address(),
+            key: owner,
+            relayer: None,
+        }
     }
 
     /// Its spends then need no gas. A wrap still does.
@@ -78,9 +86,15 @@ impl Account {
         Self { relayer, ..self }
     }
 
-    /// The account of another key, whose spends must go [`through`](Self::through) a relayer. It cannot wrap.
-    pub fn of(self, owner: Arc<Identity>) -> Self {
+    /// The account of a contract wallet that takes this key's signatures, and has named it as its reader. It cannot wrap.
+    pub fn of(self, owner: Address) -> Self {
         Self { owner, ..self }
+    }
+
+    /// It needs no gas, unless a wallet has credits from before it named this reader.
+    pub async fn balance(&self) -> Result<Balance, Error> {
+        self.show_credits().await?;
+        self.token.balance_of(self.owner, &self.key).await
     }
 
     /// It happens once for each `reference`, whose hash is public.
@@ -152,20 +166,43 @@ impl Account {
 
     /// Whether a movement of the owner, or of a key whose tokens it took over, is final under `reference`.
     pub async fn has_used(&self, reference: &str) -> Result<bool, Error> {
-        let call = movementOfCall { account: self.owner.address(), key: keccak256(reference) };
+        let call = movementOfCall { account: self.owner, key: keccak256(reference) };
         Ok(self.token.read(&call, Tag::Finalized).await?.kind != 0
             || self.former_user_of(call.key, Tag::Finalized).await?.is_some())
     }
 
     /// What the asset kept of the final withdrawal under `reference`.
     pub async fn fee_of(&self, reference: &str) -> Result<u64, Error> {
-        let call = feeOfCall { account: self.owner.address(), key: keccak256(reference) };
+        let call = feeOfCall { account: self.owner, key: keccak256(reference) };
         self.token.read(&call, Tag::Finalized).await
     }
 
     async fn former_user_of(&self, key: B256, block: Tag) -> Result<Option<Address>, Error> {
-        let call = formerUserOfCall { account: self.owner.address(), key };
+        let call = formerUserOfCall { account: self.owner, key };
         Ok(Some(self.token.read(&call, block).await?).filter(|it| !it.is_zero()))
+    }
+
+    /// Has a wallet's reader granted the credits that came before it was named.
+    async fn show_credits(&self) -> Result<(), Error> {
+        while self.owner != self.key.address() {
+            let credits = self.token.holdings(self.owner, Tag::Finalized).await?.credits;
+            let Some(first) = self.first_unread(&credits).await? else { break };
+            let call = showCreditsCall { account: self.owner, first: U256::from(first) };
+            self.transact(self.own(data(call)).await?).await?;
+        }
+        Ok(())
+    }
+
+    /// The position of the first that this key may not read. Fails unless it is still the reader.
+    async fn first_unread(&self, handles: &[Handle]) -> Result<Option<usize>, Error> {
+        let reader = self.key.address();
+        if reader == self.owner {
+            return Ok(None);
+        }
+        match self.token.read(&readerOfCall { account: self.owner }, Tag::Finalized).await? {
+            named if named == reader => self.token.first_unread(reader, handles).await,
+            _ => Err(Error::NotTheReader(self.owner)),
+        }
     }
 
     async fn send(&self, to: Address, call: Bytes) -> Result<Pending, Error> {
@@ -174,7 +211,8 @@ impl Account {
 
     /// What makes `call` the owner's, whoever is to send it.
     async fn own(&self, call: Bytes) -> Result<Bytes, Error> {
-        if self.relayer.is_some() { relayed::signed(&self.token, &self.owner, call).await } else { Ok(call) }
+        let is_direct = self.relayer.is_none() && self.owner == self.key.address();
+        if is_direct { Ok(call) } else { relayed::signed(&self.token, self.owner, &self.key, call).await }
     }
 
     /// Returns once a call to the token is final.
@@ -216,7 +254,7 @@ impl Attempt<'_> {
 
     async fn is_done(&mut self, block: Tag) -> Result<bool, Error> {
         let Self { account, key, to, amount, colleagues, .. } = *self;
-        for &sender in [account.owner.address()].iter().chain(colleagues.unwrap_or_default()) {
+        for &sender in [account.owner].iter().chain(colleagues.unwrap_or_default()) {
             if self.is_done_by(sender, block).await? {
                 return Ok(true);
             }
@@ -237,12 +275,16 @@ impl Attempt<'_> {
     }
 
     async fn is_done_by(&mut self, sender: Address, block: Tag) -> Result<bool, Error> {
-        let Account { token, owner, .. } = self.account;
+        let account @ Account { token, owner, key: reader, .. } = self.account;
         let done = token.read(&movementOfCall { account: sender, key: self.key }, block).await?;
         let amount = match done.kind {
             0 => return Ok(false),
-            kind if kind == Movement::Transfer as u8 && sender == owner.address() => {
-                token.open_each(owner, &[Handle(done.amount)]).await?[0]
+            kind if kind == Movement::Transfer as u8 && sender == *owner => {
+                if account.first_unread(&[Handle(done.amount)]).await?.is_some() {
+                    let call = showMovementCall { account: sender, key: self.key };
+                    account.transact(account.own(data(call)).await?).await?;
+                }
+                token.open_each(reader, &[Handle(done.amount)]).await?[0]
             }
             _ => done.shown,
         };
@@ -255,7 +297,7 @@ impl Attempt<'_> {
 
     async fn wrap(&mut self, block: Tag) -> Result<(), Error> {
         let Self { account, key, to, amount, .. } = *self;
-        let (rpc, owner) = (account.sender.rpc(), account.owner.address());
+        let (rpc, owner) = (account.sender.rpc(), account.owner);
         let (asset, spender) = (account.token.asset(), account.token.address());
         let has = rpc.call(asset, &balanceOfCall { account: owner }, block).await?.saturating_to();
         if has < amount {
@@ -303,7 +345,7 @@ impl Attempt<'_> {
     /// came in between, which leaves its next `nonce` as this attempt has counted it.
     async fn unless_raced(&self, nonce: u64, refusal: Error) -> Result<(), Error> {
         let Account { sender, owner, .. } = self.account;
-        if sender.rpc().nonce(owner.address(), Tag::Head).await? == nonce {
+        if sender.rpc().nonce(*owner, Tag::Head).await? == nonce {
             return Err(refusal);
         }
         // Each waits for another time, or they would meet again.
@@ -314,13 +356,14 @@ impl Attempt<'_> {
     /// First takes in what is pending, needed or not, so that the ledger shows nothing of the amount.
     async fn spend(&mut self, block: Tag) -> Result<(), Error> {
         let Self { account, amount, .. } = *self;
-        let Account { token, owner, .. } = account;
-        let held = token.holdings(owner.address(), block).await?;
+        let Account { token, owner, key: reader, .. } = account;
+        account.show_credits().await?;
+        let held = token.holdings(*owner, block).await?;
         let open_balance = async {
             let Some(handle) = held.available else { return Ok(None) };
-            Ok(token.decrypt(owner, &[handle]).await?.pop())
+            Ok(token.decrypt(reader, &[handle]).await?.pop())
         };
-        let (balance, credits) = tokio::try_join!(open_balance, token.open_each(owner, &held.credits))?;
+        let (balance, credits) = tokio::try_join!(open_balance, token.open_each(reader, &held.credits))?;
         let at_hand = balance.as_ref().map_or(0, |it| u64::try_from(it.value).expect("the supply bounds it"));
         let has = at_hand + held.deposited + credits.iter().sum::<u64>();
         if has < amount {
@@ -338,7 +381,7 @@ impl Attempt<'_> {
         if is_short {
             // The balance is too wide for another credit, and a spend of nothing leaves a fresh one.
             let key = keccak256([self.key, balance.handle.0].concat());
-            return account.attempt(Movement::Unwrap, key, owner.address(), 0).prove(&balance).await;
+            return account.attempt(Movement::Unwrap, key, *owner, 0).prove(&balance).await;
         }
         self.prove(&balance).await
     }
@@ -361,15 +404,14 @@ impl Attempt<'_> {
         let check = Handle(checks.next().expect("a spend logs its check").check);
         let signatures =
             token.client.decrypt_public(&[check]).timeout(token.timeout).await?.signatures.remove(0);
-        let call = finalizeCall { from: owner.address(), check: check.0, signatures };
+        let call = finalizeCall { from: *owner, check: check.0, signatures };
         // Finality may have taken longer than the hour in which anyone may finalize.
         account.transact(account.own(data(call)).await?).await
     }
 
     async fn request(&self, balance: &Opened) -> Result<Bytes, Error> {
         let Self { account, key, to, amount, movement, .. } = *self;
-        let (client, token, owner) =
-            (&account.token.client, account.token.address(), account.owner.address());
+        let (client, token, owner) = (&account.token.client, account.token.address(), account.owner);
         let witness = client.encrypt_witness(balance, amount, &account.token.app, owner).await?;
         let proof = Proof { balance: balance.handle.0, rest: witness.value, carries: witness.carries };
         if movement == Movement::Unwrap {
@@ -390,6 +432,7 @@ fn is_overtaken(error: &Error) -> bool {
     match error {
         Error::Send(SendError::Reverted(revert)) => {
             !(revert.is::<AssetRefused>()
+                || revert.is::<Frozen>()
                 || revert.is::<WrongAmountArrived>()
                 || revert.is::<SupplyTooLarge>())
         }

@@ -23,6 +23,7 @@ const READS_IN_FLIGHT: usize = 8;
 alloy_sol_types::sol! {
     /// How a network lists credits while it still runs the token's code of 0.2.0.
     function pendingOf(address account) returns (bytes32[]);
+    function canRead(bytes32 handle, address account) returns (bool);
 }
 
 /// All that an account has at one block.
@@ -52,6 +53,21 @@ impl Token {
                 return Ok(Holdings { available, deposited: found.deposited, credits });
             }
         }
+    }
+
+    /// The position of the first that `reader` was not granted.
+    pub(crate) async fn first_unread(
+        &self,
+        reader: Address,
+        handles: &[Handle],
+    ) -> Result<Option<usize>, Error> {
+        let (rpc, executor) = (self.client.rpc(), self.client.network().contracts.executor);
+        let can_read = async |handle: Handle| {
+            rpc.call(executor, &canReadCall { handle: handle.0, account: reader }, Tag::Finalized).await
+        };
+        let reads = Vec::from_iter(handles.iter().copied().map(can_read));
+        let found: Vec<_> = stream::iter(reads).buffered(HANDLES_PER_READ).try_collect().await?;
+        Ok(found.iter().position(|it| !it))
     }
 
     /// The value of each. The token grants them one by one.

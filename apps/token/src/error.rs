@@ -13,6 +13,10 @@ pub enum Error {
     InvalidRecipient(Address),
     #[error("the ERC-20 at {0} refused to let the token take this amount")]
     ApprovalRefused(Address),
+    #[error("{0} has named another reader meanwhile; ask again")]
+    NotTheReader(Address),
+    #[error("the wallet {0} does not take this key's signature")]
+    NotASigner(Address),
     #[error("the balance is too small")]
     TooLittle { has: u64 },
     #[error("this reference was used for another amount, recipient or command; give a new one")]

@@ -4,6 +4,7 @@ use alloy_primitives::{Address, Bytes, hex};
 use serde_json::json;
 use veilpay_chain::{Rpc, Tag};
 
+use crate::abi::Token::{dedicatedToCall, readerOfCall};
 use crate::token::proxy_code;
 use crate::{Error, Movement, Token};
 
@@ -26,7 +27,8 @@ pub async fn is_in_use(rpc: &Rpc, address: Address) -> Result<bool, Error> {
 }
 
 impl Token {
-    /// Tokens are spent with a key, or by a firm that pays in them. The asset may also go to a contract wallet.
+    /// Tokens are spent with a key, by a contract wallet that has named a reader, or by a firm that pays in them. The asset
+    /// may go to any contract wallet. Nothing goes to a wallet's earlier reader, whose key may be public.
     pub async fn can_reach(&self, movement: Movement, to: Address) -> Result<bool, Error> {
         let (rpc, at) = (self.client.rpc(), &self.client.network().contracts);
         if is_keyless(to) || at.addresses().chain([self.address(), self.asset()]).any(|it| it == to) {
@@ -34,10 +36,22 @@ impl Token {
         }
         let code: Bytes = rpc.read_state("eth_getCode", json!(to), Tag::Head).await?;
         if code.is_empty() || code.starts_with(&DELEGATION) {
-            return Ok(true);
+            return Ok(self
+                .read_if_released(&dedicatedToCall { key: to }, Tag::Head)
+                .await?
+                .unwrap_or_default()
+                .is_zero());
         }
         if movement == Movement::Unwrap {
             return Ok(!self.client.is_app(to).await?);
+        }
+        if !self
+            .read_if_released(&readerOfCall { account: to }, Tag::Head)
+            .await?
+            .unwrap_or_default()
+            .is_zero()
+        {
+            return Ok(true);
         }
         Ok(hex::encode(code) == proxy_code(at, "payroll")
             && rpc.call(to, &summaryCall, Tag::Head).await?.token == self.address())

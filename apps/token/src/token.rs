@@ -12,7 +12,7 @@ use veilpay_protocol::{Contracts, Handle, Identity, code_name};
 
 use crate::Error;
 use crate::abi::TestDollar::balanceOfCall;
-use crate::abi::Token::{UnfitAsset, assetCall, codeVersionCall, dedicatedToCall};
+use crate::abi::Token::{UnfitAsset, assetCall, codeVersionCall};
 
 /// Its name in `Releases`.
 const NAME: &str = "token";
@@ -102,7 +102,11 @@ impl Token {
 
     /// It needs no gas.
     pub async fn balance(&self, owner: &Identity) -> Result<Balance, Error> {
-        let (account, rpc) = (owner.address(), self.client.rpc());
+        self.balance_of(owner.address(), owner).await
+    }
+
+    pub(crate) async fn balance_of(&self, account: Address, reader: &Identity) -> Result<Balance, Error> {
+        let rpc = self.client.rpc();
         let read = || async {
             let block = rpc.header(Tag::Finalized).await?.tag();
             Ok((
@@ -111,7 +115,7 @@ impl Token {
             ))
         };
         let (plain, held) = Client::at_a_kept_block(read, Error::may_lack_the_block).await?;
-        let values = self.open_each(owner, &[held.available.as_slice(), &held.credits].concat()).await?;
+        let values = self.open_each(reader, &[held.available.as_slice(), &held.credits].concat()).await?;
         Ok(Balance { confidential: held.deposited + values.iter().sum::<u64>(), plain })
     }
 
@@ -119,12 +123,6 @@ impl Token {
     pub async fn has_credited(&self, account: Address) -> Result<bool, Error> {
         let held = self.holdings(account, Tag::Finalized).await?;
         Ok(held.available.is_some() || held.deposited != 0 || !held.credits.is_empty())
-    }
-
-    /// Whether `key` has told a firm that it holds tokens for anybody but `party`.
-    pub async fn is_held_for_others(&self, key: Address, party: Address) -> Result<bool, Error> {
-        let said = self.read_if_released(&dedicatedToCall { key }, Tag::Finalized).await?;
-        Ok(said.is_some_and(|it| !it.is_zero() && it != party))
     }
 
     /// Fails while the network runs an earlier release's code, which is only read.

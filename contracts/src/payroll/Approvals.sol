@@ -6,12 +6,6 @@ import {Restores} from "../lib/Restores.sol";
 import {Signatures} from "../lib/Signatures.sol";
 import {Backing} from "./Backing.sol";
 import {Hints} from "./Hints.sol";
-import {Officers} from "./Types.sol";
-
-/// @notice A contract wallet, as ERC-1271 defines it.
-interface IERC1271 {
-    function isValidSignature(bytes32 hash, bytes calldata signature) external view returns (bytes4);
-}
 
 /// @title Acting by signature
 /// @notice The officers sign once for any number of prepared steps, such as the batches of a run.
@@ -39,22 +33,18 @@ abstract contract Approvals is Backing {
         keccak256("PayrollApproval(bytes32 steps,uint64 termsVersion,uint64 expiresAt)");
     bytes32 private constant CALL_TYPE =
         keccak256("PayrollCall(address signer,bytes call,uint256 nonce,uint64 expiresAt)");
-    bytes32 private constant OFFICE_TYPE = keccak256(
-        "PayrollOffice(address employer,address approver,address reader,uint64 termsVersion)"
-    );
     /// @dev A proposal lasts four days. The fifth allows for clocks that differ.
     uint256 private constant MAX_LIFETIME = 5 days;
 
     event StepDone(bytes32 indexed approval, uint32 index);
     event ApprovalCancelled(bytes32 indexed approval);
-    event OfficersChanged(Officers officers);
 
     error NotSignedBy(address signer);
     error Expired();
     error LastsTooLong();
     error Cancelled();
     error UnknownStep();
-    error InvalidOfficers();
+    error ReaderOutdated();
 
     /// @notice Takes an approved step. One that was taken already does nothing.
     /// @param signatures The employer's, and the second approver's if the firm has one.
@@ -64,7 +54,11 @@ abstract contract Approvals is Backing {
         bytes32 id = Signatures.digest(keccak256(abi.encode(APPROVAL_TYPE, approval)));
         require(_rootOf(step) == approval.steps, UnknownStep());
         if (isDone(id, step.index)) return;
-        _checkBoth(id, id, signatures);
+        _checkSignature(_officers.employer, id, signatures[0]);
+        if (_officers.approver != address(0)) {
+            _checkSignature(_officers.approver, id, signatures[1]);
+        }
+        require(!_hasEarlierReader(), ReaderOutdated());
 
         Progress storage progress = _progress[id];
         require(!progress.isCancelled, Cancelled());
@@ -120,29 +114,6 @@ abstract contract Approvals is Backing {
         _callAs(signer, call);
     }
 
-    /// @notice Changes the firm's keys. The new reader is granted the treasury and the firm's secret,
-    /// and can ask for the rest. An old one keeps what it was granted.
-    /// @param consents Signatures of the new employer and approver. Without them a mistyped address
-    /// would end the firm, and a stranger's firm could pose as anybody's. The employer's names the
-    /// reader, and the approver's has zero in its place.
-    function setOfficers(Officers calldata next, bytes[2] calldata consents) external approved {
-        require(next.employer != next.approver && next.reader != address(0), InvalidOfficers());
-        _handOver(next);
-        if (_officers.employer != next.employer) _depositors.push(_officers.employer);
-        if (_officers.approver != next.approver) _depositors.push(_officers.approver);
-        _officers = next;
-        _checkBoth(_consentTo(next, next.reader), _consentTo(next, address(0)), consents);
-        ++_termsVersion;
-        ++_keyChanges[address(this)];
-        delete _workerSecrets[address(this)];
-        _show(_treasury, next.reader);
-        _show(_reserved, next.reader);
-        _show(_withdrawal.amount, next.reader);
-        _show(_profiles[address(this)].secret[0], next.reader);
-        _show(_profiles[address(this)].secret[1], next.reader);
-        emit OfficersChanged(next);
-    }
-
     /// @notice Has another account's quota pay for the firm's work, once that account agrees.
     function setSponsor(address sponsor) external approved {
         ++_termsVersion;
@@ -186,37 +157,10 @@ abstract contract Approvals is Backing {
         }
     }
 
-    function _consentTo(Officers calldata next, address reader) private view returns (bytes32) {
-        return Signatures.digest(
-            keccak256(
-                abi.encode(OFFICE_TYPE, next.employer, next.approver, reader, _signedVersion())
-            )
-        );
-    }
-
-    function _checkBoth(bytes32 employers, bytes32 approvers, bytes[2] calldata signatures)
-        private
-        view
-    {
-        _checkSignature(_officers.employer, employers, signatures[0]);
-        address approver = _officers.approver;
-        if (approver != address(0)) _checkSignature(approver, approvers, signatures[1]);
-    }
-
-    /// @dev The key comes first, since an account that delegates by EIP-7702 has both a key and code.
     function _checkSignature(address signer, bytes32 digest, bytes calldata signature)
-        private
+        internal
         view
     {
-        require(signer != address(0) && signer != address(this), NotSignedBy(signer));
-        if (Signatures.signer(digest, signature) == signer) return;
-        // Without code, the precompile that echoes its input would seem to agree.
-        require(signer.code.length != 0, NotSignedBy(signer));
-        (bool succeeded, bytes memory answer) =
-            signer.staticcall(abi.encodeCall(IERC1271.isValidSignature, (digest, signature)));
-        require(
-            succeeded && bytes32(answer) == bytes32(IERC1271.isValidSignature.selector),
-            NotSignedBy(signer)
-        );
+        require(Signatures.isSignedBy(signer, digest, signature), NotSignedBy(signer));
     }
 }

@@ -2,8 +2,9 @@
 pragma solidity ^0.8.28;
 
 import {eint} from "../Veil.sol";
+import {Signatures} from "../lib/Signatures.sol";
 import {State} from "./State.sol";
-import {Holding, MICROS_PER_CENT, Officers, PAYEES, Worker} from "./Types.sol";
+import {Holding, MICROS_PER_CENT, PAYEES, Worker} from "./Types.sol";
 
 /// @title The money behind a firm's books
 /// @notice All that a firm has taken from its token, less what it has credited, equals its treasury
@@ -13,15 +14,11 @@ import {Holding, MICROS_PER_CENT, Officers, PAYEES, Worker} from "./Types.sol";
 /// A limit is set aside in full, as a reserve. An advance is paid from that, and a repayment refills
 /// it. Were the treasury charged instead, the employer could read each advance from it.
 abstract contract Backing is State {
-    /// @dev The code of an account that delegates by EIP-7702, and so has a key too.
-    uint256 private constant DELEGATION_SIZE = 23;
-
     event PayeesChanged(address[PAYEES] payees);
     event WithdrawalCalledOff(bytes32 idempotencyKey, eint treasury);
 
     error NoToken();
     error InvalidPayee(address payee);
-    error NoKeyToSpendWith(address wallet);
     error OtherRecipient(address recipient);
 
     modifier backed() {
@@ -43,24 +40,23 @@ abstract contract Backing is State {
         emit PayeesChanged(next);
     }
 
-    /// @dev What would go to the employer follows it to its next key, since the old one may be lost.
-    /// A withdrawal that waits was not asked for by the new key, so it is called off.
-    function _handOver(Officers calldata next) internal {
-        _leftAt[address(this)][_purseOf(_officers)] = block.number;
-        (address old, address heir) = (_purseOf(_officers), _purseOf(next));
-        if (next.employer != _officers.employer || next.reader != _officers.reader) {
-            _callOffWithdrawal();
-        }
-        if (!_isBacked() || heir == old) return;
+    function _replacePayee(address old, address next) internal {
+        bool hasChanged;
         for (uint256 i; i < PAYEES; ++i) {
-            if (_payees[i] == old) _checkPayee(_payees[i] = heir);
+            if (_payees[i] == old) (_payees[i], hasChanged) = (next, true);
         }
-        emit PayeesChanged(_payees);
+        if (hasChanged) emit PayeesChanged(_payees);
     }
 
-    /// @dev The key that gets the employer's tokens.
-    function _purseOf(Officers memory officers) internal view returns (address) {
-        return _hasKey(officers.employer) ? officers.employer : officers.reader;
+    /// @dev Where an earlier reader is to be paid, that was meant for its wallet.
+    function _payEmployerInReadersPlace() internal {
+        _replacePayee(_officers.reader, _officers.employer);
+        if (_withdrawal.to == _officers.reader) _withdrawal.to = _officers.employer;
+    }
+
+    /// @dev So one signature gives a contract wallet its reader in both places.
+    function _nameAtToken(address owner, address reader) internal {
+        if (_isBacked() && !Signatures.hasKey(owner)) _token.setReaderOf(owner, reader);
     }
 
     /// @dev Returns the withdrawal that waits to the treasury, if there is one.
@@ -78,37 +74,20 @@ abstract contract Backing is State {
         }
     }
 
+    /// @dev A contract can spend only if it can call the token, which naming a reader shows.
     function _checkPayee(address payee) internal view {
-        require(payee != address(0) && _hasKey(payee), InvalidPayee(payee));
+        bool canSpend = Signatures.hasKey(payee) || payee == _officers.employer
+            || _token.readerOf(payee) != address(0);
+        require(payee != address(0) && canSpend, InvalidPayee(payee));
     }
 
-    /// @dev Where a worker's money goes. Spending takes a key that can decrypt, so a contract
-    /// wallet's goes to its reader.
-    function _recipientOf(address account) internal view returns (address) {
-        return _hasKey(_ownerOf(account)) ? _ownerOf(account) : _readerOf(account);
-    }
-
-    function _checkCanSpend(address account) internal view returns (address recipient) {
-        recipient = _recipientOf(account);
-        require(_hasKey(recipient), NoKeyToSpendWith(recipient));
-    }
-
-    /// @dev Any signer of a wallet becomes its reader by reading, perhaps while another one collects.
-    function _checkRecipient(address account, address meant)
-        internal
-        view
-        returns (address recipient)
-    {
-        recipient = _checkCanSpend(account);
-        require(recipient == meant, OtherRecipient(recipient));
+    /// @dev A worker's money goes only to the caller, which is its owner.
+    function _checkRecipient(address meant) internal view {
+        require(_sender() == meant, OtherRecipient(_sender()));
     }
 
     function _isInUseAgain(address party, address key) internal view returns (bool) {
         return _token.activeAt(key) > _leftAt[party][key];
-    }
-
-    function _hasKey(address account) internal view returns (bool) {
-        return account.code.length == 0 || account.code.length == DELEGATION_SIZE;
     }
 
     /// @dev Whether a worker was ever paid, and has no payment that is due. A funding covers all

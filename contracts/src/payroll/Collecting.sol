@@ -12,25 +12,35 @@ abstract contract Collecting is Sums {
     /// @dev Within what a relayer pays for.
     uint16 private constant ENTRIES_PER_CALL = 48;
 
-    /// @param amount The token lets `to` read it.
+    /// @param amount The worker's reader may read it.
     event Collected(address indexed account, address indexed to, eint amount);
 
     /// @notice Credits a worker all net pay that is paid and not collected, if there is any.
     /// @dev Only the worker may. A stranger could otherwise send the money to a key that is lost.
     /// @param sums What `sumsOf` gives for the worker's latest year. It only saves gas.
     function collect(address account, address to, eint[] calldata sums) external backed {
-        uint16 year = _own(account).year;
+        Worker storage worker = _own(account);
+        uint16 year = worker.year;
         if (_isAllPaid(account)) _keepFunded(account, _recallSums(account, year, sums)[BALANCE]);
         Holding storage holding = _holdings[account];
         (eint funded, eint collected) = (holding.funded, holding.collected);
         if (_isSame(funded, collected)) return;
 
-        _checkRecipient(account, to);
+        _checkRecipient(to);
         _token.noteActive(to);
         holding.collected = funded;
         eint amount = collected.isInitialized() ? funded.sub(collected) : funded;
         _payOut(to, amount);
+        if (worker.reader != address(0)) _show(amount, _readerOf(account));
         emit Collected(account, to, amount);
+    }
+
+    /// @notice Grants a worker's present reader both balances of `uncollectedOf`.
+    function showUncollected(address account, eint[] calldata sums) external backed {
+        uint16 year = _readFor(account).year;
+        if (_isAllPaid(account)) _keepFunded(account, _recallSums(account, year, sums)[BALANCE]);
+        _show(_holdings[account].funded, _readerOf(account));
+        _show(_holdings[account].collected, _readerOf(account));
     }
 
     /// @notice Stores a worker's sums. It changes no figure, so anyone may. Only payments that earlier
@@ -70,6 +80,6 @@ abstract contract Collecting is Sums {
         funded = _isAllPaid(account) && _lastRunOf(account) > _unbackedRuns
             ? _sumsOf(account, _workers[account].year)[BALANCE]
             : holding.funded;
-        return (funded, holding.collected, _recipientOf(account));
+        return (funded, holding.collected, _ownerOf(account));
     }
 }

@@ -52,7 +52,7 @@ abstract contract Credit is Coverage, Idempotency {
             StaleHeadroom(version)
         );
         checkCredit(request.account);
-        if (_isBacked()) _token.noteActive(_recipientOf(request.account));
+        if (_isBacked()) _token.noteActive(_ownerOf(request.account));
 
         Advance memory advance;
         (advance.account, advance.creditVersion) = (request.account, version);
@@ -90,7 +90,7 @@ abstract contract Credit is Coverage, Idempotency {
         if (_isBacked()) {
             // It may have been requested before the firm had a token.
             require(_holdings[advance.account].reservedBy != 0, LimitNotFunded());
-            _payOut(_checkCanSpend(advance.account), _drawn(worker, p.valueOf(owed)));
+            _payOut(_ownerOf(advance.account), _drawn(worker, p.valueOf(owed)));
         }
 
         worker.owed = _keep(p.valueOf(owed), _readerOf(advance.account));
@@ -111,7 +111,6 @@ abstract contract Credit is Coverage, Idempotency {
         if (_isBacked()) {
             uint64 reservedBy = _holdings[account].reservedBy;
             require(reservedBy != 0 && reservedBy <= _fundingCount, LimitNotFunded());
-            _checkCanSpend(account);
         }
         require(worker.advances < MAX_ADVANCES_BETWEEN_PAYS, TooManyAdvances());
         // A debt grows only until a pay has repaid some, and only while the next is known to cover it.

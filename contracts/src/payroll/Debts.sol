@@ -50,7 +50,7 @@ abstract contract Debts is Backing {
         if (worker.shareOwed != WHOLE) {
             eint withheld = _shareOfDebt(worker, WHOLE - worker.shareOwed);
             emit InstalmentsReturned(account, withheld.allowReadForever(_readerOf(account)));
-            if (_isBacked()) _payOut(_recipientOf(account), withheld);
+            if (_isBacked()) _payOut(_ownerOf(account), withheld);
         }
         _setTreasury(_treasury.sub(worker.owed));
         emit DebtCharged(account, worker.owed.allowReadForever(_officers.reader), _treasury);

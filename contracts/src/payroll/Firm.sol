@@ -1,7 +1,6 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {Approvals} from "./Approvals.sol";
 import {Carried} from "./Carried.sol";
 import {Collecting} from "./Collecting.sol";
 import {Credit} from "./Credit.sol";
@@ -9,8 +8,8 @@ import {Disclosures} from "./Disclosures.sol";
 import {Founding} from "./Founding.sol";
 import {Fundings} from "./Fundings.sol";
 import {Memos} from "./Memos.sol";
+import {Offices} from "./Offices.sol";
 import {Payments} from "./Payments.sol";
-import {Purses} from "./Purses.sol";
 import {Reissues} from "./Reissues.sol";
 import {Reserves} from "./Reserves.sol";
 import {Reversals} from "./Reversals.sol";
@@ -24,7 +23,7 @@ import {WorkerKeys} from "./WorkerKeys.sol";
 /// large for one contract, so it is deployed as the modules below, from the last to the first.
 abstract contract Firm is
     Founding,
-    Approvals,
+    Offices,
     Payments,
     Views,
     Secrets,
@@ -34,7 +33,6 @@ abstract contract Firm is
     Fundings,
     Staffing,
     Reserves,
-    Purses,
     Disclosures,
     Reversals,
     Reissues,
@@ -73,7 +71,7 @@ abstract contract Module {
     }
 }
 
-contract FirmOffice is Founding, Approvals, WorkerKeys, Module {
+contract FirmOffice is Founding, Offices, Module {
     constructor(bytes32 next) Module(next) {}
 }
 
@@ -85,7 +83,7 @@ contract FirmViews is Views, Secrets, Carried, Memos, Module {
     constructor(bytes32 next) Module(next) {}
 }
 
-contract FirmMoney is Fundings, Purses, Module {
+contract FirmMoney is Fundings, Module {
     constructor(bytes32 next) Module(next) {}
 }
 
@@ -94,5 +92,9 @@ contract FirmStaff is Credit, Staffing, Reserves, Module {
 }
 
 contract FirmReaders is Disclosures, Reissues, Collecting, Module {
+    constructor(bytes32 next) Module(next) {}
+}
+
+contract FirmKeys is WorkerKeys, Module {
     constructor(bytes32 next) Module(next) {}
 }

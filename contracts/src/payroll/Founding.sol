@@ -158,6 +158,7 @@ abstract contract Founding is Backing, Upgradeable {
         (Rates memory rates, uint16 year, address reader, address predecessor) =
             abi.decode(arguments, (Rates, uint16, address, address));
         _officers = Officers(Veil.creator(), address(0), reader);
+        _hasNamedReader[address(this)] = true;
         require(year >= 1970 && reader != address(0), InvalidFounding());
         if (predecessor != address(0)) {
             require(IFirstPayroll(predecessor).employer() == _officers.employer, InvalidFounding());

@@ -48,13 +48,14 @@ abstract contract Payees is Backing {
 
     /// @dev The runs that it is for must still be due.
     function _remit(Funding memory funding) internal {
+        if (_hasEarlierReader()) _payEmployerInReadersPlace();
         // Or a share that is set aside now would not wait at all.
         for (uint256 i; i < WITHHOLDINGS; ++i) {
             _payOverdue(_payees[i]);
         }
         eint[PAYEES] memory shares = _shares(funding);
         eint[PAYEES] memory waiting = _sharesOf(funding.waitingRegular, funding.waitingItemised);
-        (bool isSummed, address purse) = (_paysSeveralOrAll(), _purseOf(_officers));
+        bool isSummed = _paysSeveralOrAll();
         for (uint256 i; i < PAYEES; ++i) {
             (eint share, eint rest, address payee) = (shares[i], waiting[i], _payees[i]);
             if (!share.isInitialized()) continue;
@@ -62,7 +63,7 @@ abstract contract Payees is Backing {
             if (rest.isInitialized()) rest = _plus(_pools[payee].lines[i], rest);
             else if (isLone) rest = _pools[payee].lines[i];
             // A garnishment or another deduction is no share of the gross, and so shows nothing of it.
-            if (i >= WITHHOLDINGS || payee == purse) {
+            if (i >= WITHHOLDINGS || payee == _officers.employer) {
                 (share, rest) = (_plus(rest, share), eint.wrap(0));
             } else if (isLone || !isSummed) {
                 (share, rest) = (eint.wrap(0), _plus(rest, share));

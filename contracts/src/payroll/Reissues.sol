@@ -21,7 +21,7 @@ abstract contract Reissues is Posting {
     /// @notice Grants a worker's present reader the lines of any earlier payment, as best-effort work.
     /// @param payment With the very inputs that were paid, which the ledger's history has.
     function reissue(uint16 year, uint16 index, Payment calldata payment) external {
-        _own(payment.account);
+        _readFor(payment.account);
         Year storage record = _years[payment.account][year];
         Batch memory batch = _batchOf(record.entries[index].run, false);
         // The firm has no right to the sums of that time any more, and they follow from the lines.
@@ -39,7 +39,7 @@ abstract contract Reissues is Posting {
 
     /// @notice Grants a worker's present reader its `sumsOf` a year, and its `extrasOf`, each as one list.
     function reissueYear(address account, uint16 year) external {
-        _own(account);
+        _readFor(account);
         address reader = _readerOf(account);
         Veil.allowReadForever(_recallSums(account, year, new eint[](0)), reader);
         Veil.allowReadForever(_recallExtras(account, year), reader);

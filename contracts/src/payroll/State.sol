@@ -3,6 +3,7 @@ pragma solidity ^0.8.28;
 
 import {IAppRegistry, Program, Term, eint} from "../Veil.sol";
 import {Restores} from "../lib/Restores.sol";
+import {Signatures} from "../lib/Signatures.sol";
 import {Token} from "../token/Token.sol";
 import {
     Advance,
@@ -79,6 +80,18 @@ abstract contract State {
         /// @dev For each line, in Unix seconds. Zero while it is empty.
         uint40[PAYEES] opensAt;
         eint[PAYEES] lines;
+    }
+
+    /// @dev Who may take an officer's place. See `Offices`.
+    struct Spare {
+        address key;
+        bool takesTokens;
+    }
+
+    /// @dev The employer's key that a spare replaced, and how many of its credits are still to move.
+    struct Takeover {
+        address former;
+        uint256 credits;
     }
 
     uint256 internal constant MAX_BATCH = 200;
@@ -186,7 +199,7 @@ abstract contract State {
     mapping(address account => eint) internal _endedLimits;
     mapping(address account => mapping(address key => Holder)) internal _holders;
     mapping(address account => address[]) internal _declared;
-    /// @dev The only address that a wallet's signer has agreed to hand its tokens to.
+    /// @dev See `EarlierReaders`. The only address that a wallet's signer has agreed to hand its tokens to.
     mapping(address account => mapping(address key => address)) internal _heirs;
     /// @dev When a key last stopped getting the money of a worker, or of the firm's employer.
     mapping(address party => mapping(address key => uint256)) internal _leftAt;
@@ -204,14 +217,20 @@ abstract contract State {
     address[] internal _depositors;
     /// @dev See `Carried`.
     mapping(address account => mapping(bool isOwn => bytes)) internal _carried;
-    /// @dev Every reader that has called `dedicatePurse`.
-    address[] internal _purses;
+    /// @dev The employers' earlier readers that have said that they hold only a wallet's tokens.
+    address[] internal _dedicatedReaders;
     /// @dev Some profile has got a second secret.
     bool internal _hasRenewed;
     /// @dev The block in which `_firstDay` was last given. Zero in a firm that 0.2.0 moved.
     uint64 internal _firstDayGivenAt;
     /// @dev See `Memos`.
     mapping(bytes32 key => bytes32 value) internal _memos;
+    /// @dev A worker's reader, or under the firm's own address the firm's, is no earlier one.
+    mapping(address party => bool) internal _hasNamedReader;
+    /// @dev The earlier reader that such a one has replaced.
+    mapping(address party => address) internal _earlierReaders;
+    mapping(address officer => Spare) internal _spares;
+    Takeover internal _takeover;
 
     /// @dev For whom the firm is calling itself. Its own address stands for all its officers.
     address internal transient _actor;
@@ -254,7 +273,23 @@ abstract contract State {
         if (key == address(0)) return 0;
         if (key == _officers.employer) roles |= EMPLOYER;
         if (key == _officers.approver) roles |= APPROVER;
-        if (key == _officers.reader) roles |= READER;
+        if (key == _officers.reader && !_hasEarlierReader()) roles |= READER;
+    }
+
+    /// @dev See `EarlierReaders`.
+    function _hasEarlierReader() internal view returns (bool) {
+        return !_hasNamedReader[address(this)] && !Signatures.hasKey(_officers.employer);
+    }
+
+    function _hasEarlierReader(address account) internal view returns (bool) {
+        (address reader, address owner) = (_workers[account].reader, _ownerOf(account));
+        return reader != address(0) && reader != owner && !_hasNamedReader[account]
+            && !Signatures.hasKey(owner);
+    }
+
+    /// @dev An earlier choice may be held up at a relayer, and must not land after this one.
+    function _voidRelayed() internal {
+        if (msg.sender != address(this)) ++_nonces[msg.sender];
     }
 
     /// @dev The version as approvals and consents name it, so that a restore of the ledger voids them.
@@ -281,12 +316,18 @@ abstract contract State {
         require(worker.salaries != 0 && _sender() == _ownerOf(account), NotTheWorker(_sender()));
     }
 
+    /// @dev The same for a call that only grants something, which its reader may make too.
+    function _readFor(address account) internal view returns (Worker storage) {
+        return _sender() == _readerOf(account) ? _workers[account] : _own(account);
+    }
+
     function _ownerOf(address account) internal view returns (address) {
         return _workers[account].owner == address(0) ? account : _workers[account].owner;
     }
 
     function _readerOf(address account) internal view returns (address) {
-        return _workers[account].reader == address(0) ? account : _workers[account].reader;
+        if (_workers[account].reader == address(0)) return account;
+        return _hasEarlierReader(account) ? _ownerOf(account) : _workers[account].reader;
     }
 
     /// @dev The worker that an address was hired as or has recovered, or zero.

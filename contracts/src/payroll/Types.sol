@@ -130,15 +130,14 @@ struct Worker {
     eint drawnUnder;
 }
 
-/// @notice Whose tokens a key holds, which gets a worker's pay.
+/// @notice Whose tokens an address holds, which gets a worker's pay.
 enum Holder {
     Unknown,
-    /// @dev They go to the recovery address when that takes over. If the key is a wallet's signer,
-    /// only to the one that was named when it said so: it may leave the wallet unseen.
+    /// @dev They go to the recovery address when that takes over.
     Worker,
     /// @dev It stands in for the worker, and may hold its own or others' too.
     Helper,
-    /// @dev It is nobody's own key, and was made to hold a contract wallet's. They follow that wallet.
+    /// @dev It is one of the `EarlierReaders`, and has said that they are a contract wallet's.
     Wallet
 }
 

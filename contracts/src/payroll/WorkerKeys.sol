@@ -4,16 +4,15 @@ pragma solidity ^0.8.28;
 import {eint} from "../Veil.sol";
 import {Signatures} from "../lib/Signatures.sol";
 import {Typos} from "../lib/Typos.sol";
-import {Token} from "../token/Token.sol";
-import {Backing} from "./Backing.sol";
 import {Bindings} from "./Bindings.sol";
+import {EarlierReaders} from "./EarlierReaders.sol";
 import {Holder, SECRET_LIMBS, Worker} from "./Types.sol";
 
 /// @title A worker's keys, and moving to another after losing one
 /// @notice History, debts and tokens move only to an address that the worker named beforehand, or that
 /// was meant where one was mistyped. The employer has no part in it, or it could name itself. It can
 /// only dismiss, and hire a new address.
-abstract contract WorkerKeys is Backing {
+abstract contract WorkerKeys is EarlierReaders {
     bytes32 private constant READER_TYPE =
         keccak256("PayrollReader(address account,address owner)");
 
@@ -21,44 +20,39 @@ abstract contract WorkerKeys is Backing {
 
     error InvalidKey(address key);
 
-    /// @notice Names the key that reads for a worker, which a contract wallet needs, and the address
-    /// that may recover it, or zero. That address can then take all the tokens of the worker's own keys.
-    /// @param consent A new reader's signature, unless it is the caller. A wallet's money goes to its
-    /// reader, so a stranger could otherwise aim credits at anyone.
+    /// @notice Names the key that reads for a worker, and the address that may recover it, or zero. That
+    /// address can then take all the worker's own tokens. A contract wallet's reader reads at the token too.
+    /// @param consent A new reader's signature, unless it is the caller.
     function setKeys(address account, address reader, address recovery, bytes calldata consent)
         external
     {
+        Worker storage worker = _own(account);
         bool isUseless = recovery == address(this) || recovery == _sender() || _isBacked()
             && recovery == address(_token);
-        if (recovery != _own(account).recovery) _voidHeir(account, _readerOf(account));
-        _workers[account].recovery = recovery;
         require(!isUseless, InvalidKey(recovery));
-        // An earlier choice may be held up at a relayer, and must not land after this one.
-        if (msg.sender != address(this)) ++_nonces[msg.sender];
-        // A wallet that had no reader could not spend what it was credited meanwhile.
-        if (!_hasKey(_sender()) && holderOf(account, _sender()) != Holder.Helper) {
-            _declare(account, Holder.Wallet);
+        _retireEarlierReader(account);
+        // A signer's word was for the spare of that time.
+        address signer = _earlierReaders[account];
+        if (recovery != worker.recovery && signer != address(0) && signer != _sender()) {
+            _heirs[account][signer] = signer;
         }
-        if (reader != _readerOf(account)) _leftAt[account][_recipientOf(account)] = block.number;
+        worker.recovery = recovery;
+        _voidRelayed();
         _setReader(account, reader, consent);
     }
 
     /// @notice Says whether all that the caller holds is the worker's, and so follows it to its next key.
     /// Nothing else can tell a worker's spare from a helper who stands in, and has tokens of its own.
+    /// A former key can only take its word back.
     function declareKey(address account, Holder holder) external {
-        (address key, address owner) = (_sender(), _ownerOf(account));
-        bool retracts = holder == Holder.Helper && holderOf(account, key) != Holder.Unknown;
-        require(retracts || key == _recipientOf(account), NotTheWorker(key));
-        require(
-            holder != Holder.Unknown && (holder != Holder.Wallet || key != owner), InvalidKey(key)
-        );
-        _declare(account, holder);
-        if (holder == Holder.Worker && key != owner) {
-            address named = _workers[account].recovery;
-            _heirs[account][key] = named == address(0) ? key : named;
-        }
-        if (holder == Holder.Wallet && _isBacked()) _token.dedicate(key, owner);
-        if (msg.sender != address(this)) ++_nonces[msg.sender];
+        address key = _sender();
+        bool retracts = holder == Holder.Helper && holderOf(account, key) == Holder.Worker;
+        bool repeats = holder == Holder.Helper && holderOf(account, key) == Holder.Helper;
+        require(retracts || repeats || key == _ownerOf(account), NotTheWorker(key));
+        require(holder == Holder.Worker || holder == Holder.Helper, InvalidKey(key));
+        _declare(account, key, holder);
+        delete _heirs[account][key];
+        _voidRelayed();
     }
 
     /// @notice Makes the caller, whom the worker named for that, its owner, and hands it the worker's
@@ -66,18 +60,24 @@ abstract contract WorkerKeys is Backing {
     function recover(address account, address reader, bytes calldata consent) external {
         (Worker storage worker, address sender) = (_workers[account], _sender());
         require(_mayTakeOver(account, sender), NotTheWorker(sender));
-        address former = _recipientOf(account);
+        _retireEarlierReader(account);
+        address former = _ownerOf(account);
         _leftAt[account][former] = block.number;
+        if (!Signatures.hasKey(former) && holderOf(account, former) == Holder.Worker) {
+            _declare(account, former, Holder.Worker);
+        }
         // In a pay file an address stands for one worker. One that was hired meanwhile keeps its meaning.
         if (_accountOf(sender) == address(0)) _recovered[sender] = account;
+        // Or the former owner's key would look like an earlier reader of a spare that is a wallet.
+        _hasNamedReader[account] = true;
         (worker.owner, worker.recovery) = (sender, address(0));
         delete _heirs[account][sender];
         _voidRequests(worker);
+        if (_isBacked()) {
+            if (_hasAgreed(account, former)) _token.handOver(former, sender, type(uint256).max);
+            else if (canRecoverTokens(account, account)) _token.handOver(account, sender, 0);
+        }
         _setReader(account, reader, consent);
-        address heir = _recipientOf(account);
-        if (!_isBacked() || !_hasKey(heir)) return;
-        if (_hasAgreed(account, former)) _token.handOver(former, heir, type(uint256).max);
-        else if (canRecoverTokens(account, account)) _token.handOver(account, heir, 0);
     }
 
     /// @notice Hands a worker the tokens that a former key still has, or has got since. An idle key
@@ -89,7 +89,8 @@ abstract contract WorkerKeys is Backing {
     {
         _own(account);
         require(canRecoverTokens(account, former), InvalidKey(former));
-        _token.handOver(former, _checkRecipient(account, to), end);
+        _checkRecipient(to);
+        _token.handOver(former, to, end);
     }
 
     /// @notice Keeps a secret of the worker's own, unless it has one. A recovery brings it back, so
@@ -126,54 +127,51 @@ abstract contract WorkerKeys is Backing {
     /// @notice What a key has declared. The one that was hired is the worker's unless it says otherwise.
     function holderOf(address account, address key) public view returns (Holder holder) {
         holder = _holders[account][key];
+        // Earlier code wrote that for every wallet, unasked.
+        if (holder == Holder.Wallet && !Signatures.hasKey(key)) holder = Holder.Unknown;
         if (holder == Holder.Unknown && key == account) return Holder.Worker;
     }
 
-    /// @notice The key that gets a worker's money, and all but the hired one that have declared anything.
+    /// @notice The address that gets a worker's money, and all but the hired one that have declared anything.
     function keysOf(address account)
         external
         view
         returns (address recipient, address[] memory declared)
     {
-        return (_recipientOf(account), _declared[account]);
-    }
-
-    function _declare(address account, Holder holder) private {
-        if (holderOf(account, _sender()) == Holder.Unknown) _declared[account].push(_sender());
-        _holders[account][_sender()] = holder;
-        delete _heirs[account][_sender()];
-    }
-
-    /// @dev A wallet's signer that is its own heir has none.
-    function _voidHeir(address account, address signer) private {
-        if (!_hasKey(_ownerOf(account))) _heirs[account][signer] = signer;
+        return (_ownerOf(account), _declared[account]);
     }
 
     /// @dev Whether `key` is a former one, and has agreed that the present owner gets its tokens.
     function _hasAgreed(address account, address key) private view returns (bool) {
+        if (key == _ownerOf(account) || key == earlierReaderOf(account)) return false;
+        // A wallet that was replaced under earlier code had no tokens of its own to give.
+        if (!Signatures.hasKey(key)) return _holders[account][key] == Holder.Worker;
         (Holder holder, address heir) = (holderOf(account, key), _heirs[account][key]);
-        if (key == _recipientOf(account)) return false;
         if (holder == Holder.Wallet) return true;
         return
             holder == Holder.Worker && (heir == address(0) || Typos.means(heir, _ownerOf(account)));
     }
 
     function _setReader(address account, address reader, bytes calldata consent) private {
-        Worker storage worker = _workers[account];
+        (Worker storage worker, address owner) = (_workers[account], _sender());
         if (reader != _readerOf(account)) {
-            require(
-                reader == _sender() || _hasConsented(account, reader, consent), InvalidKey(reader)
-            );
-            require(_hasKey(reader), InvalidKey(reader));
+            require(reader == owner || _hasConsented(account, reader, consent), InvalidKey(reader));
+            require(Signatures.hasKey(reader), InvalidKey(reader));
             worker.reader = reader;
             ++_keyChanges[account];
-            // An advance that is on its way was asked for with the old reader as its recipient.
+            // An advance that is on its way was granted to the old reader.
             _voidRequests(worker);
             _showAll(account, reader);
         }
-        // What it agreed to as the owner does not hold for a wallet that others sign for too.
-        if (_heirs[account][reader] == address(0)) _voidHeir(account, reader);
-        emit KeysChanged(account, _ownerOf(account), reader, worker.recovery);
+        if (reader != owner) {
+            _hasNamedReader[account] = true;
+            if (Signatures.hasKey(reader)) _nameAtToken(owner, reader);
+            // What a key agreed to as the owner does not hold for a wallet that others sign for too.
+            if (!Signatures.hasKey(owner) && _heirs[account][reader] == address(0)) {
+                _heirs[account][reader] = reader;
+            }
+        }
+        emit KeysChanged(account, owner, reader, worker.recovery);
     }
 
     function _hasConsented(address account, address reader, bytes calldata consent)

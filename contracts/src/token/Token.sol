@@ -4,12 +4,10 @@ pragma solidity ^0.8.28;
 import {IAppRegistry, Program, Term, Veil, eint} from "../Veil.sol";
 import {Restores} from "../lib/Restores.sol";
 import {Signatures} from "../lib/Signatures.sol";
-import {Typos} from "../lib/Typos.sol";
-import {Proxies} from "../upgrades/Proxies.sol";
 import {Releases} from "../upgrades/Releases.sol";
 import {CODE_VERSION, Upgradeable} from "../upgrades/Upgradeable.sol";
 import {Assets, IERC20} from "./Assets.sol";
-import {Lineage} from "./Lineage.sol";
+import {Keys} from "./Keys.sol";
 import {QuotaReserve} from "./QuotaReserve.sol";
 
 /// @dev The largest bound of one credit. It always fits into a balance that was just spent from.
@@ -31,16 +29,8 @@ interface IDepositors {
 ///
 /// Nobody may read all that a firm holds, so nobody could prove a spend of it. The token trusts the
 /// network's payroll code instead, to `credit` no more than it has taken. A bug there is a bug here.
-contract Token is Upgradeable {
-    using Lineage for Lineage.Former[];
+contract Token is Keys, Upgradeable {
     using QuotaReserve for QuotaReserve.Rights;
-
-    enum Kind {
-        None,
-        Wrap,
-        Transfer,
-        Unwrap
-    }
 
     /// @notice That a spend leaves no less than zero.
     struct Proof {
@@ -51,98 +41,33 @@ contract Token is Upgradeable {
         bytes[] carries;
     }
 
-    /// @notice What an account did under one key.
-    struct Movement {
-        Kind kind;
-        address to;
-        /// @dev Zero for a transfer, whose amount is secret.
-        uint64 shown;
-        eint amount;
-    }
-
-    struct Spend {
-        Movement movement;
-        bytes32 key;
-        eint balance;
-        eint rest;
-        uint64 expiresAt;
-    }
-
     /// @notice The asset's too, so that a unit is a micro-dollar and nothing is rounded.
     uint8 public constant decimals = 6;
     uint8 private constant AMOUNT_LIMBS = 8;
     /// @dev Anyone can finalize a spend, so one that its owner gave up on must not last.
     uint64 private constant SPEND_LIFETIME = 1 hours;
-    /// @dev So many credits are applied or taken in one call, within what a relayer pays for.
-    uint256 private constant CREDITS_PER_CALL = 32;
-    /// @dev Fewer are handed over, since each is stored and granted anew.
-    uint256 private constant CREDITS_PER_HANDOVER = 12;
     /// @dev Four carries can normalize this. A spend leaves a fresh input, whose bound is 255.
     uint256 private constant BALANCE_BOUND = 2 ** 37;
     bytes32 private constant CALL_TYPE =
         keccak256("TokenCall(address signer,bytes call,uint256 nonce,uint64 expiresAt)");
 
-    IERC20 public asset;
-    /// @notice It is public, since wrapping and unwrapping show their amounts.
-    uint64 public totalSupply;
-    /// @notice The available balance. Unset until there was one.
-    mapping(address account => eint) public confidentialBalanceOf;
-    mapping(address account => eint[]) private _pending;
-    /// @dev Were there one for each account, its processes could replace each other's for ever.
-    mapping(address account => mapping(bytes32 id => Spend)) private _spends;
-    mapping(address account => mapping(bytes32 key => Movement)) private _done;
-
-    IAppRegistry private _registry;
-    mapping(address signer => uint256) private _nonces;
-    /// @dev What was wrapped for an account, and is pending too.
-    mapping(address account => uint64) private _deposited;
-    /// @notice Whether `deposit` has taken effect with these arguments.
-    mapping(address to => mapping(bytes32 key => mapping(uint64 amount => bool))) public
-        isDeposited;
-    /// @notice Which of a firm's officers, or of their signers, has made a `deposit` under a key.
-    mapping(address firm => mapping(bytes32 key => address)) public depositorOf;
-    /// @notice The latest block in which an account moved money, or asked a firm for some. Its key was not lost then.
-    mapping(address account => uint256) public activeAt;
-    mapping(address account => bool) private _wasHandedOver;
-    /// @notice How much of an unwrap did not arrive, because the asset has begun to take a fee.
-    mapping(address account => mapping(bytes32 key => uint64)) public feeOf;
-    mapping(address account => Lineage.Former[]) private _formers;
-    /// @dev The block of each movement that an account made after it was handed over.
-    mapping(address account => mapping(bytes32 key => uint256)) private _lateAt;
-    QuotaReserve.Rights private _reserve;
-    /// @notice For whom a key has said that it holds its tokens. If for several, the token itself.
-    mapping(address key => address) public dedicatedTo;
-
     bool private transient _isCallingAsset;
-    /// @dev For whom the token is calling itself.
-    address private transient _signer;
 
-    /// @notice `from` is zero for wraps, once they are applied, and `to` for an unwrap.
-    event ConfidentialTransfer(address indexed from, address indexed to, eint indexed amount);
     event Wrapped(address indexed from, address indexed to, uint64 amount);
     /// @param check Publicly decryptable. `finalize` needs the key nodes' word that it is zero.
     event SpendRequested(address indexed from, eint indexed check);
 
     error UnfitAsset();
     error CalledBackByAsset();
-    error InvalidRecipient(address to);
     error SupplyTooLarge();
     error KeyUsed();
     error StaleBalance();
-    error StaleCredits();
     error TooManyCredits();
     error NoSpend(address from);
     error SpendExpired();
-    error NotAFirm(address caller);
     error CreditTooWide();
     error NotSignedBy(address signer);
     error NotRelayable();
-    error NotMeant(address typed, address to);
-
-    modifier onlyFirm() {
-        require(_isFirm(msg.sender), NotAFirm(msg.sender));
-        _;
-    }
 
     /// @dev An asset that calls back could otherwise have one arrival counted twice.
     modifier callsAsset() {
@@ -225,7 +150,7 @@ contract Token is Upgradeable {
         return _request(p, p.asEint(amount), _newSpend(key, Kind.Unwrap, to, amount), proof);
     }
 
-    /// @notice Makes one of those three calls, `finalize` or `claim` for the key that signed it, which so needs no gas.
+    /// @notice Makes a call for the key or contract wallet that signed it, which so needs no gas.
     function relay(address signer, bytes calldata call, uint64 expiresAt, bytes calldata signature)
         external
     {
@@ -233,7 +158,7 @@ contract Token is Upgradeable {
         require(
             selector == this.applyPending.selector || selector == this.unwrap.selector
                 || selector == this.confidentialTransfer.selector
-                || selector == this.finalize.selector || selector == this.claim.selector,
+                || selector == this.finalize.selector || _isKeysCall(selector),
             NotRelayable()
         );
         require(block.timestamp <= expiresAt, SpendExpired());
@@ -241,8 +166,8 @@ contract Token is Upgradeable {
             keccak256(abi.encode(CALL_TYPE, signer, keccak256(call), nonceOf(signer), expiresAt))
         );
         ++_nonces[signer];
-        _signer = Signatures.signer(digest, signature);
-        require(signer != address(0) && _signer == signer, NotSignedBy(signer));
+        require(Signatures.isSignedBy(signer, digest, signature), NotSignedBy(signer));
+        _signer = signer;
         (bool succeeded, bytes memory reason) = address(this).call(call);
         assembly ("memory-safe") {
             if iszero(succeeded) { revert(add(reason, 32), mload(reason)) }
@@ -256,11 +181,13 @@ contract Token is Upgradeable {
         Movement memory movement = spend.movement;
         require(movement.kind != Kind.None, NoSpend(from));
         require(block.timestamp <= spend.expiresAt || _owner() == from, SpendExpired());
+        require(dedicatedTo[from] == address(0), Frozen(from));
         _checkUnused(from, spend.key);
         _checkBalance(from, spend.balance);
         check.checkSignatures(0, signatures);
         delete _spends[from][_idOf(check)];
         confidentialBalanceOf[from] = spend.rest;
+        _showReader(spend.rest, from);
         _record(from, spend.key, movement);
         if (movement.kind == Kind.Transfer) return _credit(from, movement.to, movement.amount);
 
@@ -286,35 +213,6 @@ contract Token is Upgradeable {
         assembly ("memory-safe") {
             mstore(credits, count)
         }
-    }
-
-    /// @notice Moves the tokens of a worker's former key to the one that it named to take over: the
-    /// available balance, all that was wrapped, and 12 credits. The keys that it has used go along.
-    /// @param end The credits are those before this position, or the latest if it is past them all.
-    /// With zero, only the used keys go.
-    function handOver(address from, address to, uint256 end) external onlyFirm {
-        _formers[to].inherit(from, _formers[from]);
-        _wasHandedOver[from] = true;
-        if (end != 0) _handOver(from, to, end);
-    }
-
-    /// @notice Notes that a key has asked a firm for money.
-    function noteActive(address key) external onlyFirm {
-        activeAt[key] = block.number;
-    }
-
-    /// @notice The same for an address that is `to` mistyped. That is the caller, or any firm.
-    /// @dev Never from a contract, since whoever picks both addresses needs far fewer tries.
-    function claim(address typed, address to, uint256 end) external {
-        bool isTypo = typed != to && Typos.means(typed, to) && typed.code.length == 0;
-        require(isTypo && (to == _owner() || _isFirm(to)), NotMeant(typed, to));
-        _handOver(typed, to, end);
-    }
-
-    /// @notice Notes what a key has told a firm.
-    function dedicate(address key, address party) external onlyFirm {
-        bool isShared = dedicatedTo[key] != address(0) && dedicatedTo[key] != party;
-        dedicatedTo[key] = isShared ? address(this) : party;
     }
 
     /// @notice Pays out of what a firm has taken. The firm has proved that it holds `amount`, and
@@ -355,23 +253,6 @@ contract Token is Upgradeable {
     /// @notice Its kind is `None` until the key has taken effect.
     function movementOf(address account, bytes32 key) external view returns (Movement memory) {
         return _done[account][key];
-    }
-
-    /// @notice The keys whose used references count for `account`.
-    function formersOf(address account) external view returns (Lineage.Former[] memory) {
-        return _formers[account].latest();
-    }
-
-    /// @notice Who used `key` before its tokens were handed over to `account`, or zero. Such a key is
-    /// used up for `account` too.
-    function formerUserOf(address account, bytes32 key) public view returns (address) {
-        Lineage.Former[] memory formers = _formers[account].latest();
-        for (uint256 i; i < formers.length; ++i) {
-            address former = formers[i].key;
-            if (_done[former][key].kind == Kind.None) continue;
-            if (_lateAt[former][key] < formers[i].until) return former;
-        }
-        return address(0);
     }
 
     function codeVersion() external pure returns (uint256) {
@@ -431,31 +312,10 @@ contract Token is Upgradeable {
         emit SpendRequested(_owner(), check.makePubliclyDecryptable());
     }
 
-    function _handOver(address from, address to, uint256 end) private {
-        uint64 deposited = _deposited[from];
-        _deposited[from] = 0;
-        _deposited[to] += deposited;
-        if (end > _pending[from].length) end = _pending[from].length;
-        for (uint256 i; i < CREDITS_PER_HANDOVER && end != 0; ++i) {
-            _credit(from, to, _remove(from, --end));
-        }
-        eint balance = confidentialBalanceOf[from];
-        confidentialBalanceOf[from] = eint.wrap(0);
-        if (balance.isInitialized()) _credit(from, to, balance);
-    }
-
-    function _isFirm(address account) private view returns (bool) {
-        return Proxies.isGenuine(account, _registry, Proxies.ownReleases(), "payroll");
-    }
-
     function _record(address account, bytes32 key, Movement memory movement) private {
         _done[account][key] = movement;
         activeAt[account] = block.number;
         if (_wasHandedOver[account]) _lateAt[account][key] = block.number;
-    }
-
-    function _owner() private view returns (address) {
-        return msg.sender == address(this) ? _signer : msg.sender;
     }
 
     /// @dev A restore of the ledger voids every spend that is open.
@@ -463,30 +323,13 @@ contract Token is Upgradeable {
         return eint.unwrap(check) ^ bytes32(uint256(Restores.mark()));
     }
 
-    function _credit(address from, address to, eint amount) private {
-        _pending[to].push(_keep(amount, to));
-        emit ConfidentialTransfer(from, to, amount);
-    }
-
-    /// @dev The last credit takes its place.
-    function _remove(address account, uint256 position) private returns (eint removed) {
-        eint[] storage pending = _pending[account];
-        require(position < pending.length, StaleCredits());
-        removed = pending[position];
-        pending[position] = pending[pending.length - 1];
-        pending.pop();
-    }
-
-    function _keep(eint value, address reader) private returns (eint) {
-        return value.allowThis().allowReadForever(reader);
-    }
-
     function _checkBalance(address account, eint balance) private view {
         require(eint.unwrap(balance) == eint.unwrap(confidentialBalanceOf[account]), StaleBalance());
     }
 
     function _checkNew(bytes32 key, address to) private view {
-        require(to != address(0) && to != address(this), InvalidRecipient(to));
+        bool isLost = to == address(0) || to == address(this) || dedicatedTo[to] != address(0);
+        require(!isLost, InvalidRecipient(to));
         _checkUnused(_owner(), key);
     }
 

@@ -3,13 +3,15 @@ pragma solidity ^0.8.28;
 
 import {eint} from "../../src/Veil.sol";
 import {Signatures} from "../../src/lib/Signatures.sol";
-import {Approvals, IERC1271} from "../../src/payroll/Approvals.sol";
+import {IERC1271} from "../../src/lib/Signatures.sol";
+import {Approvals} from "../../src/payroll/Approvals.sol";
 import {Bindings} from "../../src/payroll/Bindings.sol";
 import {Credit} from "../../src/payroll/Credit.sol";
 import {Disclosures} from "../../src/payroll/Disclosures.sol";
 import {Firm} from "../../src/payroll/Firm.sol";
 import {Founding} from "../../src/payroll/Founding.sol";
 import {Fundings} from "../../src/payroll/Fundings.sol";
+import {Offices} from "../../src/payroll/Offices.sol";
 import {Posting} from "../../src/payroll/Posting.sol";
 import {Reissues} from "../../src/payroll/Reissues.sol";
 import {Reversals} from "../../src/payroll/Reversals.sol";
@@ -59,7 +61,7 @@ contract FirmApprovalsTest is Office {
             abi.encodeCall(Founding.startYear, (2028)),
             abi.encodeCall(Founding.markStaffCopied, (0)),
             abi.encodeCall(Founding.finishMove, (0)),
-            abi.encodeCall(Approvals.setOfficers, (Officers(ANN, BOB, ANN), consents)),
+            abi.encodeCall(Offices.setOfficers, (Officers(ANN, BOB, ANN), consents)),
             abi.encodeCall(Approvals.setSponsor, (ANN)),
             abi.encodeCall(Disclosures.grantAuditor, (Disclosures.Outsider(OUTSIDER, 0), 1, none)),
             abi.encodeCall(
@@ -162,7 +164,7 @@ contract FirmApprovalsTest is Office {
     function test_withASecondApproverNeitherActsAloneNorRemovesTheOther() public {
         _refuse(
             _handover(Officers(BOSS, BOSS, BOSS), [BOSS_KEY, BOSS_KEY]),
-            Approvals.InvalidOfficers.selector
+            Offices.InvalidOfficers.selector
         );
         _do(_handover(Officers(BOSS, vm.addr(7), address(this)), [BOSS_KEY, 7]));
         bytes memory alone = _handover(Officers(BOSS, address(0), address(this)), [BOSS_KEY, 0]);

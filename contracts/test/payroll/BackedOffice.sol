@@ -111,7 +111,8 @@ abstract contract BackedOffice is Office {
     }
 
     /// @dev A spend of the available balance, which is a transfer if `to` is not the owner.
-    function _spend(address owner, address to, int256 micros) internal {
+    function _spend(address owner, address to, int256 micros) internal returns (bytes32 key) {
+        key = _newKey();
         Token.Proof memory proof;
         (proof.balance, proof.carries) = (token.confidentialBalanceOf(owner), new bytes[](4));
         int256 had = proof.balance.isInitialized() ? _open(proof.balance, owner) : int256(0);
@@ -122,8 +123,8 @@ abstract contract BackedOffice is Office {
         bytes memory amount = _sealForToken(uint256(micros), 8, owner);
         vm.prank(owner);
         eint check = to == owner
-            ? token.unwrap(_newKey(), to, uint64(uint256(micros)), proof)
-            : token.confidentialTransfer(_newKey(), to, amount, proof);
+            ? token.unwrap(key, to, uint64(uint256(micros)), proof)
+            : token.confidentialTransfer(key, to, amount, proof);
         _assertRelayable();
         token.finalize(owner, check, _attest(check));
         _assertRelayable();

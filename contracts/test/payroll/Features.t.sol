@@ -143,10 +143,8 @@ contract FirmFeaturesTest is BackedOffice {
         address[5] memory parties = [ANN, _party(SPARE), _party(ANNS_READER), BOB, OUTSIDER];
         for (uint256 i; i < 9; ++i) {
             address owner = i < 5 ? parties[i] : _payee(i - 5);
-            // A key that is lost spends nothing, and nor does a wallet.
-            if (_tokens(owner) == 0 || owner == ANN && (worker == SPARE || ANN.code.length != 0)) {
-                continue;
-            }
+            // A key that is lost spends nothing.
+            if (_tokens(owner) == 0 || owner == ANN && worker == SPARE) continue;
             Tokens.applyAll(token, owner);
             _spend(owner, owner, _tokens(owner));
         }

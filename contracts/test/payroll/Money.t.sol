@@ -14,6 +14,7 @@ import {Reversals} from "../../src/payroll/Reversals.sol";
 import {State} from "../../src/payroll/State.sol";
 import {Treasury} from "../../src/payroll/Treasury.sol";
 import {WorkerKeys} from "../../src/payroll/WorkerKeys.sol";
+import {Balances} from "../../src/token/Balances.sol";
 import {Token} from "../../src/token/Token.sol";
 import {Releases} from "../../src/upgrades/Releases.sol";
 import {vm} from "../support/Test.sol";
@@ -92,16 +93,16 @@ contract FirmMoneyTest is BackedOffice {
         Minter code = new Minter(address(0), "");
         Releases own = new Releases(_listOf("payroll"), _only(address(code)), "");
         Minter proxy = Minter(_proxy(own, "payroll", ""));
-        vm.expectPartialRevert(Token.NotAFirm.selector);
+        vm.expectPartialRevert(Balances.NotAFirm.selector);
         proxy.mint(token);
 
         address[4] memory callers = [BOSS, address(proxy), _copyOf(address(firm)), address(token)];
         eint treasury = firm.summary().treasury;
         for (uint256 i; i < callers.length; ++i) {
             vm.startPrank(callers[i]);
-            vm.expectPartialRevert(Token.NotAFirm.selector);
+            vm.expectPartialRevert(Balances.NotAFirm.selector);
             token.credit(BOSS, treasury);
-            vm.expectPartialRevert(Token.NotAFirm.selector);
+            vm.expectPartialRevert(Balances.NotAFirm.selector);
             token.take();
         }
     }
@@ -227,15 +228,9 @@ contract FirmMoneyTest is BackedOffice {
         vm.prank(wallet);
         firm.recover(ANN, vm.addr(9), _consentToRead(9, ANN, wallet));
         _fails(OUTSIDER, _relayed(ANN, ANN_KEY, collect), State.NotTheWorker.selector);
-        address hired = address(executor);
-        _hire(hired, SALARY, 0);
-        _pay(0, hired, 0);
-        _fund();
-        collect = abi.encodeCall(Collecting.collect, (hired, hired, new eint[](0)));
-        _fails(hired, collect, Backing.NoKeyToSpendWith.selector);
         vm.prank(wallet);
-        firm.collect(ANN, vm.addr(9), new eint[](0));
-        vm.assertTrue(_tokens(vm.addr(9)) == NET_PAY && _tokens(ANN) == 0);
+        firm.collect(ANN, wallet, new eint[](0));
+        vm.assertTrue(_tokens(wallet) == NET_PAY && _tokens(ANN) + _tokens(vm.addr(9)) == 0);
     }
 
     function test_anAdvanceIsMoneyFromAFundedReserveAndTheTreasuryShowsNothingOfIt() public {

@@ -11,6 +11,7 @@ import {Credit} from "../../src/payroll/Credit.sol";
 import {Firm} from "../../src/payroll/Firm.sol";
 import {Founding} from "../../src/payroll/Founding.sol";
 import {Fundings} from "../../src/payroll/Fundings.sol";
+import {Offices} from "../../src/payroll/Offices.sol";
 import {Payments} from "../../src/payroll/Payments.sol";
 import {Posting} from "../../src/payroll/Posting.sol";
 import {Reversals} from "../../src/payroll/Reversals.sol";
@@ -70,7 +71,8 @@ abstract contract Office is Network {
 
     /// @dev From the bytes that ship, which also keeps them out of every test's own code.
     function _deployModules() internal virtual returns (address module) {
-        string[6] memory modules = ["Readers", "Staff", "Money", "Views", "Payments", "Office"];
+        string[7] memory modules =
+            ["Keys", "Readers", "Staff", "Money", "Views", "Payments", "Office"];
         bytes32 next;
         for (uint256 i; i < modules.length; ++i) {
             (module, next) = _deployModule(_artifact(string.concat("Firm", modules[i])), next);
@@ -261,7 +263,7 @@ abstract contract Office is Network {
             );
             consents[i] = _sign(keys[i], _digest(address(firm), message));
         }
-        return abi.encodeCall(Approvals.setOfficers, (next, consents));
+        return abi.encodeCall(Offices.setOfficers, (next, consents));
     }
 
     function _consentToRead(uint256 key, address account, address owner)

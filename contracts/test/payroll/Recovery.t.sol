@@ -3,14 +3,13 @@ pragma solidity ^0.8.28;
 
 import {eint} from "../../src/Veil.sol";
 import {Approvals} from "../../src/payroll/Approvals.sol";
-import {Backing} from "../../src/payroll/Backing.sol";
 import {Bindings} from "../../src/payroll/Bindings.sol";
-import {Collecting} from "../../src/payroll/Collecting.sol";
 import {Credit} from "../../src/payroll/Credit.sol";
 import {Posting} from "../../src/payroll/Posting.sol";
 import {Reissues} from "../../src/payroll/Reissues.sol";
 import {Holder, Officers} from "../../src/payroll/Types.sol";
 import {WorkerKeys} from "../../src/payroll/WorkerKeys.sol";
+import {Balances} from "../../src/token/Balances.sol";
 import {Token} from "../../src/token/Token.sol";
 import {vm} from "../support/Test.sol";
 import {Tokens} from "../support/Tokens.sol";
@@ -69,7 +68,7 @@ contract FirmRecoveryTest is BackedOffice {
             abi.encodeCall(WorkerKeys.recoverTokens, (ANN, BOB, OUTSIDER, 12)),
             WorkerKeys.InvalidKey.selector
         );
-        vm.expectPartialRevert(Token.NotAFirm.selector);
+        vm.expectPartialRevert(Balances.NotAFirm.selector);
         token.handOver(BOB, OUTSIDER, 12);
         vm.assertTrue(_tokens(reader) == 5 && _tokens(BOB) == 5);
     }
@@ -116,46 +115,6 @@ contract FirmRecoveryTest is BackedOffice {
         vm.assertTrue(_tokens(owner) == 3 && !firm.canRecoverTokens(ANN, owner));
     }
 
-    function test_aWalletsTokensFollowItToItsNextReaderAndToItsSpare() public {
-        address wallet = address(dollar);
-        _hire(wallet, SALARY, 0);
-        for (uint256 key = 9; key <= 10; ++key) {
-            vm.prank(wallet);
-            firm.setKeys(wallet, vm.addr(key), SPARE, _consentToRead(key, wallet, wallet));
-            _declare(wallet, vm.addr(key), Holder.Wallet);
-            token.wrap(_newKey(), vm.addr(key), 5);
-        }
-        // A signer who only reads takes nothing.
-        vm.assertEq(_tokens(vm.addr(10)), 5);
-        vm.prank(wallet);
-        firm.recoverTokens(wallet, vm.addr(9), vm.addr(10), 12);
-        vm.assertEq(_tokens(vm.addr(10)), 10);
-        vm.prank(SPARE);
-        firm.recover(wallet, SPARE, "");
-        vm.assertEq(_tokens(SPARE), 10);
-    }
-
-    function test_aWalletsPayGoesOnlyToTheSignerThatAskedForIt() public {
-        address wallet = address(dollar);
-        _hire(wallet, SALARY, 0);
-        _pay(0, wallet, 0);
-        _fund();
-        for (uint256 key = 9; key <= 10; ++key) {
-            vm.prank(wallet);
-            firm.setKeys(wallet, vm.addr(key), SPARE, _consentToRead(key, wallet, wallet));
-            _declare(wallet, vm.addr(key), Holder.Wallet);
-        }
-        bytes4 refusal = Backing.OtherRecipient.selector;
-        _fails(
-            wallet, abi.encodeCall(Collecting.collect, (wallet, vm.addr(9), new eint[](0))), refusal
-        );
-        _fails(
-            wallet,
-            abi.encodeCall(WorkerKeys.recoverTokens, (wallet, vm.addr(9), SPARE, 12)),
-            refusal
-        );
-    }
-
     function test_aUsedReferenceFollowsTheTokensAndAThiefWithTheOldKeyCanUseUpNoOther() public {
         _use(ANN, "rent");
         _recover(ANN, ANN, SPARE);
@@ -173,28 +132,6 @@ contract FirmRecoveryTest is BackedOffice {
         // A helper hands no tokens back, and yet the worker must not pay its rent again.
         _recover(ANN, OUTSIDER, vm.addr(9));
         vm.assertEq(token.formerUserOf(vm.addr(9), "rent"), ANN);
-    }
-
-    function test_aSignerThatReturnsHandsOnWhatItHoldsAndOneThatHasLeftKeepsItsOwn() public {
-        address wallet = address(dollar);
-        _hire(wallet, SALARY, 0);
-        for (uint256 turn; turn < 4; ++turn) {
-            (uint256 key, address former) = (9 + turn % 2, vm.addr(10 - turn % 2));
-            vm.roll(vm.getBlockNumber() + 1);
-            vm.prank(wallet);
-            firm.setKeys(wallet, vm.addr(key), SPARE, _consentToRead(key, wallet, wallet));
-            _declare(wallet, vm.addr(key), Holder.Wallet);
-            if (turn != 0) {
-                vm.prank(wallet);
-                firm.recoverTokens(wallet, former, vm.addr(key), 12);
-            }
-            vm.roll(vm.getBlockNumber() + 1);
-            token.wrap(_newKey(), vm.addr(key), 5);
-            Tokens.applyAll(token, vm.addr(key));
-        }
-        vm.assertTrue(_tokens(vm.addr(10)) == 20 && firm.canRecoverTokens(wallet, vm.addr(9)));
-        _declare(wallet, vm.addr(9), Holder.Helper);
-        vm.assertFalse(firm.canRecoverTokens(wallet, vm.addr(9)));
     }
 
     function test_aKeyThatIsInUseAgainKeepsWhatItGets() public {
@@ -241,33 +178,13 @@ contract FirmRecoveryTest is BackedOffice {
         vm.assertEq(_tokens(ANN), 5);
     }
 
-    function test_aSignersOwnTokensGoToTheSpareThatItNamed() public {
-        _nameAsSigner();
-        _takeOverWallet(SPARE);
-        vm.assertEq(_tokens(SPARE), 5);
-    }
-
-    function test_aSignersOwnTokensGoToNoSpareOfTheNextSigner() public {
-        _nameAsSigner();
-        _takeOverWallet(OUTSIDER);
-        vm.assertTrue(_tokens(OUTSIDER) == 0 && !firm.canRecoverTokens(address(dollar), vm.addr(9)));
-    }
-
-    function test_aSignersOwnTokensGoToNoSpareThatWasRemovedAndNamedAgain() public {
-        _nameAsSigner();
-        vm.prank(address(dollar));
-        firm.setKeys(address(dollar), vm.addr(9), address(0), "");
-        _takeOverWallet(SPARE);
-        vm.assertTrue(_tokens(SPARE) == 0 && !firm.canRecoverTokens(address(dollar), vm.addr(9)));
-    }
-
     function test_aHiredKeyThatSignsForAWalletIsLikeAnyOtherSigner() public {
         address wallet = address(dollar);
-        token.wrap("savings", ANN, 5);
         vm.prank(ANN);
         firm.setKeys(ANN, ANN, wallet, "");
         vm.prank(wallet);
         firm.recover(ANN, ANN, "");
+        token.wrap("savings", ANN, 5);
         bytes memory consent = _consentToRead(9, ANN, wallet);
         vm.prank(wallet);
         firm.setKeys(ANN, vm.addr(9), ANN, consent);
@@ -343,22 +260,6 @@ contract FirmRecoveryTest is BackedOffice {
             abi.encodeCall(Reissues.showPayments, (2027, new uint16[](2), payments)),
             Posting.UnknownPayment.selector
         );
-    }
-
-    function _nameAsSigner() private {
-        address wallet = address(dollar);
-        _hire(wallet, SALARY, 0);
-        vm.prank(wallet);
-        firm.setKeys(wallet, vm.addr(9), SPARE, _consentToRead(9, wallet, wallet));
-        _declare(wallet, vm.addr(9), Holder.Worker);
-        token.wrap("savings", vm.addr(9), 5);
-    }
-
-    function _takeOverWallet(address spare) private {
-        vm.prank(address(dollar));
-        firm.setKeys(address(dollar), vm.addr(9), spare, "");
-        vm.prank(spare);
-        firm.recover(address(dollar), spare, "");
     }
 
     function _use(address owner, bytes32 key) private {

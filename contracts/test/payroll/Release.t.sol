@@ -65,11 +65,10 @@ contract FirmReleaseTest is BackedOffice {
         _releaseThisCode();
         token.wrap("instalments", wallet, 5);
         bytes memory consent = _consentToRead(9, ANN, wallet);
-        vm.startPrank(wallet);
+        vm.prank(wallet);
         firm.setKeys(ANN, vm.addr(9), address(0), consent);
-        firm.recoverTokens(ANN, wallet, vm.addr(9), 12);
-        vm.stopPrank();
-        vm.assertEq(_tokens(vm.addr(9)), 5);
+        Tokens.applyAll(token, wallet);
+        vm.assertEq(_open(token.confidentialBalanceOf(wallet), vm.addr(9)), 5);
     }
 
     function test_everyFigureIsTheSameAndWhatWasDoneStaysDone() public {

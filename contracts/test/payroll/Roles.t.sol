@@ -8,14 +8,15 @@ import {Collecting} from "../../src/payroll/Collecting.sol";
 import {Coverage} from "../../src/payroll/Coverage.sol";
 import {Credit} from "../../src/payroll/Credit.sol";
 import {Disclosures} from "../../src/payroll/Disclosures.sol";
+import {EarlierReaders} from "../../src/payroll/EarlierReaders.sol";
 import {Founding} from "../../src/payroll/Founding.sol";
 import {Fundings} from "../../src/payroll/Fundings.sol";
 import {Holds} from "../../src/payroll/Holds.sol";
 import {Memos} from "../../src/payroll/Memos.sol";
+import {Offices} from "../../src/payroll/Offices.sol";
 import {Payees} from "../../src/payroll/Payees.sol";
 import {Payments} from "../../src/payroll/Payments.sol";
 import {Posting} from "../../src/payroll/Posting.sol";
-import {Purses} from "../../src/payroll/Purses.sol";
 import {Reissues} from "../../src/payroll/Reissues.sol";
 import {Reserves} from "../../src/payroll/Reserves.sol";
 import {Reversals} from "../../src/payroll/Reversals.sol";
@@ -25,6 +26,8 @@ import {State} from "../../src/payroll/State.sol";
 import {Treasury} from "../../src/payroll/Treasury.sol";
 import {Holder, Claim, Officers} from "../../src/payroll/Types.sol";
 import {WorkerKeys} from "../../src/payroll/WorkerKeys.sol";
+import {Balances} from "../../src/token/Balances.sol";
+import {Keys} from "../../src/token/Keys.sol";
 import {Token} from "../../src/token/Token.sol";
 import {Upgradeable} from "../../src/upgrades/Upgradeable.sol";
 import {vm} from "../support/Test.sol";
@@ -118,7 +121,7 @@ contract FirmRolesTest is BackedOffice {
     }
 
     function test_nobodyChangesTheFirmAlone() public {
-        bytes4[26] memory calls = [
+        bytes4[25] memory calls = [
             Staffing.hire.selector,
             Staffing.setTerms.selector,
             Staffing.dismiss.selector,
@@ -126,7 +129,6 @@ contract FirmRolesTest is BackedOffice {
             Staffing.endCredit.selector,
             Staffing.setProfiles.selector,
             Staffing.renewProfiles.selector,
-            Purses.recoverLatestPurse.selector,
             Payments.pay.selector,
             Payments.payHeld.selector,
             Reversals.reverse.selector,
@@ -141,7 +143,7 @@ contract FirmRolesTest is BackedOffice {
             Founding.markStaffCopied.selector,
             Founding.finishMove.selector,
             Founding.correctFirstDay.selector,
-            Approvals.setOfficers.selector,
+            Offices.setOfficers.selector,
             Approvals.setSponsor.selector,
             Disclosures.grantAuditor.selector,
             Disclosures.grantTaxAuthority.selector
@@ -160,7 +162,8 @@ contract FirmRolesTest is BackedOffice {
 
     function test_onlyItsOwnerActsForAWorker() public {
         bytes[2] memory halves;
-        bytes[8] memory calls = [
+        bytes[9] memory calls = [
+            abi.encodeCall(Collecting.showUncollected, (ANN, new eint[](0))),
             abi.encodeCall(Collecting.collect, (ANN, ANN, new eint[](0))),
             abi.encodeCall(Credit.requestAdvance, (_request(0, 0))),
             abi.encodeCall(WorkerKeys.setKeys, (ANN, ANN, OUTSIDER, "")),
@@ -176,10 +179,20 @@ contract FirmRolesTest is BackedOffice {
         }
     }
 
-    function test_onlyTheEmployersSideFetchesAPurseAndNoRoleIsAPurseOrASpareAsSuch() public {
-        bytes memory call = abi.encodeCall(Purses.recoverPurse, (OUTSIDER, 0));
+    function test_eachOfficerNamesItsSpareAndTheEmployerTheReader() public {
+        bytes memory call = abi.encodeCall(Offices.nameSpare, (OUTSIDER, false));
+        _assertRow(call, State.NotAnOfficer.selector, [true, true, false, false, false]);
+        _refuse(call, State.NotAnOfficer.selector);
+        call = abi.encodeCall(Offices.nameReader, (vm.addr(READER_KEY)));
+        _assertRow(call, State.NotAnOfficer.selector, [true, false, false, false, false]);
+    }
+
+    function test_onlyTheEmployersSideFetchesTokensAndNoRoleIsASpareAsSuch() public {
+        bytes memory call = abi.encodeCall(EarlierReaders.moveSharedTokens, (OUTSIDER, 0));
         _assertRow(call, State.NotAnOfficer.selector, [true, false, true, false, false]);
-        _assertAllGet(Purses.dedicatePurse.selector, Purses.NotAPurse.selector);
+        call = abi.encodeCall(Offices.fetchCredits, ());
+        _assertRow(call, State.NotAnOfficer.selector, [true, false, true, false, false]);
+        _assertAllGet(Offices.takeOver.selector, Offices.NotTheSpare.selector);
         _assertAllGet(WorkerKeys.recover.selector, State.NotTheWorker.selector);
         _assertAllGet(Upgradeable.initialize.selector, Upgradeable.AlreadyInitialized.selector);
     }
@@ -200,16 +213,16 @@ contract FirmRolesTest is BackedOffice {
         bytes4[5] memory calls = [
             Token.take.selector,
             Token.credit.selector,
-            Token.handOver.selector,
-            Token.dedicate.selector,
-            Token.noteActive.selector
+            Keys.handOver.selector,
+            Keys.setReaderOf.selector,
+            Keys.noteActive.selector
         ];
         uint256[5] memory keys = _keys();
         for (uint256 i; i < calls.length * keys.length; ++i) {
             vm.prank(vm.addr(keys[i % keys.length]));
             (, bytes memory reason) =
                 address(token).call(bytes.concat(calls[i / keys.length], new bytes(320)));
-            vm.assertEq(bytes32(bytes4(reason)), bytes32(Token.NotAFirm.selector));
+            vm.assertEq(bytes32(bytes4(reason)), bytes32(Balances.NotAFirm.selector));
         }
     }
 

@@ -1,12 +1,9 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {eint} from "../../src/Veil.sol";
-import {Credit} from "../../src/payroll/Credit.sol";
 import {Founding} from "../../src/payroll/Founding.sol";
 import {Officers} from "../../src/payroll/Types.sol";
 import {vm} from "../support/Test.sol";
-import {Tokens} from "../support/Tokens.sol";
 import {BackedOffice} from "./BackedOffice.sol";
 
 /// @dev Honest slips that must not leave money where nobody can get at it.
@@ -33,19 +30,6 @@ contract StrandingTest is BackedOffice {
         payees[0] = address(dollar);
         vm.assertFalse(_try(_approved(abi.encodeCall(Founding.setPayees, (payees)))));
         vm.assertFalse(_try(_approved(_withdrawing("key", address(dollar), 1))));
-    }
-
-    function test_noAdvanceGoesToAWalletThatCannotSpend() public {
-        _fund();
-        vm.etch(ANN, hex"00");
-        bytes memory asking = abi.encodeCall(Credit.requestAdvance, (_request(LIMIT, 0)));
-        vm.prank(ANN);
-        (bool isAsked, bytes memory answer) = address(firm).call(asking);
-        if (isAsked) {
-            eint check = abi.decode(answer, (eint));
-            _try(abi.encodeCall(Credit.settleAdvance, (check, _attest(check))));
-        }
-        vm.assertEq(Tokens.credits(token, ANN).length, 0);
     }
 
     /// @dev The command line makes the creator every payee that is not named.

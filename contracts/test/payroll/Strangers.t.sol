@@ -2,6 +2,7 @@
 pragma solidity ^0.8.28;
 
 import {eint} from "../../src/Veil.sol";
+import {Balances} from "../../src/token/Balances.sol";
 import {Token} from "../../src/token/Token.sol";
 import {vm} from "../support/Test.sol";
 import {Tokens} from "../support/Tokens.sol";
@@ -69,7 +70,7 @@ contract FirmStrangersTest is BackedOffice {
         eint[] memory credits = Tokens.credits(token, ANN);
         credits[1] = credits[0];
         for (uint256 i; i < 2; ++i) {
-            vm.expectPartialRevert(Token.StaleCredits.selector);
+            vm.expectPartialRevert(Balances.StaleCredits.selector);
             vm.prank(i == 0 ? ANN : BOB);
             token.applyPending(new uint256[](2), credits);
         }

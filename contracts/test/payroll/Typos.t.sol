@@ -5,6 +5,7 @@ import {eint} from "../../src/Veil.sol";
 import {Typos} from "../../src/lib/Typos.sol";
 import {State} from "../../src/payroll/State.sol";
 import {WorkerKeys} from "../../src/payroll/WorkerKeys.sol";
+import {Keys} from "../../src/token/Keys.sol";
 import {Token} from "../../src/token/Token.sol";
 import {vm} from "../support/Test.sol";
 import {BackedOffice} from "./BackedOffice.sol";
@@ -73,7 +74,7 @@ contract FirmTyposTest is BackedOffice {
 
     function _cannotClaim(address sender, address typed, address to) private {
         vm.prank(sender);
-        vm.expectPartialRevert(Token.NotMeant.selector);
+        vm.expectPartialRevert(Keys.NotMeant.selector);
         token.claim(typed, to, 12);
     }
 

@@ -116,6 +116,7 @@ const PRESENT_CODE: Code = code_of!(
     "artifacts/Checkpoints",
     "artifacts/Token",
     [
+        "artifacts/FirmKeys",
         "artifacts/FirmReaders",
         "artifacts/FirmStaff",
         "artifacts/FirmMoney",

@@ -17,7 +17,7 @@ use veilpay_client::Client;
 use veilpay_payroll::{Employee, Keys, Native};
 use veilpay_payroll_client::{
     Host,
-    abi::Contract::{ContractCalls, requesterOfCall, summaryCall, uncollectedOfCall, workerOfCall},
+    abi::Contract::{ContractCalls, earlierReadersOfCall, requesterOfCall, summaryCall, workerOfCall},
 };
 use veilpay_protocol::{Identity, Network};
 use veilpay_token::abi::Token::TokenCalls;
@@ -183,21 +183,34 @@ async fn subject_of(rpc: &Rpc, call: &Call) -> Result<Option<Employee>, RpcError
     Ok((!account.is_zero()).then_some(Employee { firm, account }))
 }
 
-/// Whether a call is to the firm's token, for the key that this worker's pay goes to.
+/// Whether a call is to the firm's token, for the address that this worker's pay goes to. That signs it, or its reader
+/// does, or an earlier reader that gives its tokens up.
 async fn spends_own_pay(
     rpc: &Rpc,
     Employee { firm, account }: Employee,
     call: &Call,
 ) -> Result<bool, RpcError> {
-    let owner = match TokenCalls::abi_decode(&call.data) {
-        Ok(TokenCalls::relay(it)) => it.signer,
-        Ok(TokenCalls::finalize(it)) => it.from,
+    let (signer, signed) = match TokenCalls::abi_decode(&call.data) {
+        Ok(TokenCalls::relay(it)) => (it.signer, TokenCalls::abi_decode(&it.call).ok()),
+        Ok(TokenCalls::finalize(it)) => (it.from, None),
         _ => return Ok(false),
     };
-    Ok(!call.to.is_zero()
-        && rpc.call(firm, &summaryCall {}, Tag::Head).await?.token == call.to
-        && !rpc.call(firm, &workerOfCall { account }, Tag::Head).await?.salary.is_zero()
-        && rpc.call(firm, &uncollectedOfCall { account }, Tag::Head).await?.to == owner)
+    if call.to.is_zero() || rpc.call(firm, &summaryCall {}, Tag::Head).await?.token != call.to {
+        return Ok(false);
+    }
+    let found = rpc.call(firm, &workerOfCall { account }, Tag::Head).await?;
+    let (owner, is_reader) = (found.worker.owner, signer == found.worker.reader);
+    Ok(!found.salary.is_zero()
+        && match signed {
+            _ if signer == owner => true,
+            Some(TokenCalls::showCredits(it)) => is_reader && it.account == owner,
+            Some(TokenCalls::showMovement(it)) => is_reader && it.account == owner,
+            Some(TokenCalls::moveToWallet(_)) => is_reader,
+            Some(TokenCalls::dedicate(it)) if it.wallet == owner => {
+                rpc.call(firm, &earlierReadersOfCall { party: account }, Tag::Head).await?.contains(&signer)
+            }
+            _ => false,
+        })
 }
 
 /// The worker that a call names, if its signer acts for that worker. An employer may make some of these calls too.
@@ -216,6 +229,7 @@ async fn signed_for(
         Ok(ContractCalls::claimCover(it)) => it.account,
         Ok(ContractCalls::collect(it)) => it.account,
         Ok(ContractCalls::sumUp(it)) => it.account,
+        Ok(ContractCalls::showUncollected(it)) => it.account,
         Ok(ContractCalls::setKeys(it)) => it.account,
         Ok(ContractCalls::declareKey(it)) => it.account,
         Ok(ContractCalls::keepSecret(it)) => it.account,
@@ -230,6 +244,8 @@ async fn signed_for(
     let is_meant =
         [worker.recovery, worker.owner].iter().any(|&it| veilpay_payroll_client::means(it, signer));
     let takes_over = matches!(call, Ok(ContractCalls::recover(_))) && is_meant;
-    let declares = matches!(call, Ok(ContractCalls::declareKey(_))) && signer == worker.reader;
-    Ok((signer == worker.owner || takes_over || declares).then_some(account))
+    use ContractCalls::{declareKey, reissue, reissueYear, showUncollected, sumUp};
+    let is_readers =
+        matches!(call, Ok(declareKey(_) | reissue(_) | reissueYear(_) | showUncollected(_) | sumUp(_)));
+    Ok((signer == worker.owner || takes_over || is_readers && signer == worker.reader).then_some(account))
 }

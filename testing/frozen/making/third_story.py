@@ -178,6 +178,7 @@ def of_a_safe(chain: Chain) -> list[Firm]:
 
     firm.expect("token balance", "safes-reader", balance="1200.00")
     firm.later("payslip", "rae", amounts=lines(4000, 0))
+    firm.later("token withdraw 1200 --to {quin} --reference theft", "safes-reader", 4)
     return [firm]
 
 
@@ -196,6 +197,14 @@ def sharing_a_reader(chain: Chain, name: str, opened: int) -> list[Firm]:
         firm.employer = wallet.name
         firms.append(firm)
     firms[0].expect("token balance", reader, balance="850.00")
+    # Neither gets anything until the signer says so.
+    signer, firms[1].sequel = f"{name}s-signer", firms[0].sequel
+    for firm in firms:
+        firm.later(f"token balance --wallet {{{firm.employer}}}", signer, balance="0.00")
+    firms[0].later(f"token send 50 --shared-key --reference share --to {{{name}-2}} --wallet {{{name}-1}}", signer)
+    for firm, balance in zip(firms, ("800.00", "50.00"), strict=True):
+        firm.later(f"token balance --wallet {{{firm.employer}}}", signer, balance=balance)
+    firms[1].sequel = []
     return firms
 
 

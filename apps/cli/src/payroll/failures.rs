@@ -35,7 +35,9 @@ fn exit_of_firm(error: &FirmError) -> Exit {
         ProposalCancelled | ChangedSinceReview | OthersDue(_) | NoProofOfFunds => Exit::Refused,
         KeepsChanging => Exit::Delayed,
         DebtsBeforeToken(_) | RunStopped | MayBeDrawn(_) => Exit::Refused,
-        OtherSignersReader(_) | DeadEnd(_) | DebtsBeforeMove(_) | ChangedDuringMove => Exit::Refused,
+        HeldForAnother { .. } | SharedReader(_) | DeadEnd(_) | DebtsBeforeMove(_) | ChangedDuringMove => {
+            Exit::Refused
+        }
         NeedsApprover(_) | OtherProposal | NeedsReference { .. } => Exit::BadInput,
         Host(HostError::Reverted(_)) | Refused(_) | Unnamed | TreasuryShort(_) | NotAsInFile(_) => {
             Exit::Refused
@@ -97,7 +99,10 @@ pub fn needs_move() -> anyhow::Error {
 pub fn of_token(error: TokenError) -> anyhow::Error {
     match error {
         TokenError::TooLittle { has } => Exit::Refused.because(format!("{error}: it is {}", shown(has))),
-        TokenError::ApprovalRefused(_) | TokenError::NeedsRelease => Exit::Refused.because(error),
+        TokenError::ApprovalRefused(_)
+        | TokenError::NeedsRelease
+        | TokenError::NotTheReader(_)
+        | TokenError::NotASigner(_) => Exit::Refused.because(error),
         TokenError::Unknown(_) => Exit::Unknown.because(error),
         TokenError::Send(SendError::Reverted(revert)) if let Some(refusal) = revert.decode() => {
             Exit::Refused.because(format!("the token refused: {}", explain(&refusal)))
@@ -121,6 +126,9 @@ fn explain(refusal: &TokenErrors) -> String {
             "its ERC-20 moved another amount, as one that takes a fee does".into()
         }
         TokenErrors::SupplyTooLarge(_) => "it can hold no more".into(),
+        TokenErrors::Frozen(it) => {
+            format!("{} only holds a contract wallet's tokens, which go to that wallet", it.key)
+        }
         TokenErrors::NotMeant(it) => format!("{} is no mistyping of {}", it.typed, it.to),
         other => format!("{other:?}"),
     }

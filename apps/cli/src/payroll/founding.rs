@@ -16,6 +16,7 @@ pub async fn create(
     party: &Party,
     veilpay_payroll::Founding { rates, year, reference }: veilpay_payroll::Founding<'_>,
     name: &str,
+    spare: Option<Address>,
     backing: Option<(Address, &PayeeArgs)>,
     is_backing_chosen: bool,
     output: Output,
@@ -59,6 +60,14 @@ pub async fn create(
         Err(_) => {}
     }
     let employer = host.found(&founding, name).await?;
+    let [named, _] = employer.spares().await?;
+    match spare {
+        Some(_) if named != spare => employer.name_spare(spare, true).await?,
+        None if named.is_none() => output.progress(
+            "If this key is lost, so is the firm's treasury. `veilpay payroll spare` names a key that can take over",
+        ),
+        _ => {}
+    }
     output.result(&Summary::of(employer.firm()).await?)?;
     introduce(host.client(), employer.firm().address(), output).await;
     Ok(())

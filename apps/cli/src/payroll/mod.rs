@@ -20,11 +20,12 @@ mod revoke;
 mod staffing;
 pub mod statements;
 mod table;
+pub mod wallets;
 pub mod worker;
 
 use anyhow::Result;
 use veilpay_payroll::{Founding, Native};
-use veilpay_payroll_client::{Employer, Firm};
+use veilpay_payroll_client::Firm;
 
 use self::{
     command::{Change, Command, NewCommand},
@@ -42,6 +43,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         books_only,
         rates,
         payees,
+        spare,
         reference,
         party,
     } = &command
@@ -60,8 +62,16 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
                 return Err(Exit::BadInput.because("this network names no token, so a payee needs --token"));
             }
             return party.conclude(
-                founding::create(party, founding, name, token.map(|it| (it, payees)), is_chosen, output)
-                    .await,
+                founding::create(
+                    party,
+                    founding,
+                    name,
+                    *spare,
+                    token.map(|it| (it, payees)),
+                    is_chosen,
+                    output,
+                )
+                .await,
             );
         }
     }
@@ -69,17 +79,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
     command.check_files()?;
     outsiders::refuse_public_reader(&command, at)?;
     match at.firm().await? {
-        Some(firm) => {
-            let run = async {
-                run_at(firm.clone(), &command, at, output).await?;
-                // Only now, so that a command which is refused has sent nothing.
-                if command.may_credit_employer() && !command.only_checks() {
-                    Employer::new(firm).dedicate_purse(&at.party.host().await?.readers()).await?;
-                }
-                Ok(())
-            };
-            at.party.conclude(run.await)
-        }
+        Some(firm) => at.party.conclude(run_at(firm, &command, at, output).await),
         None => first_release::run(command, output).await,
     }
 }
@@ -126,6 +126,11 @@ async fn run_at(firm: Firm<Native>, command: &Command, at: &party::AtFirm, outpu
         Command::New(NewCommand::Officers { next, consents, .. }) => {
             officers::set(firm.clone(), at, next, consents, output).await
         }
+        Command::New(NewCommand::Reader { .. }) => office().await?.name_reader().await,
+        &Command::New(NewCommand::Spare { address, without_tokens, .. }) => {
+            office().await?.name_spare(address, !without_tokens).await
+        }
+        Command::New(NewCommand::TakeOver { .. }) => officers::take_over(firm, at, output).await,
         Command::New(NewCommand::Cancel { file, .. }) => office().await?.cancel(file).await,
         Command::New(NewCommand::Release { .. }) => office().await?.release().await,
         Command::New(NewCommand::Reverse { worker, which, payment, note, .. }) => {
@@ -178,16 +183,6 @@ async fn change_at(office: &Office<'_>, change: &Change) -> Result<()> {
 }
 
 impl Command {
-    fn may_credit_employer(&self) -> bool {
-        matches!(
-            self,
-            Self::Pay { .. }
-                | Self::New(
-                    NewCommand::Withdraw { .. } | NewCommand::Release { .. } | NewCommand::Officers { .. }
-                )
-        )
-    }
-
     fn only_checks(&self) -> bool {
         match self {
             Self::Hire { review, quota, .. } | Self::Pay { review, quota, .. } => {

@@ -118,7 +118,7 @@ impl Office<'_> {
             return self.call_off().await;
         }
         let (to, replaces) =
-            (to.unwrap_or(self.firm().employers_purse().await?), self.firm().due().await?.withdrawal);
+            (to.unwrap_or(self.summary.officers.employer), self.firm().due().await?.withdrawal);
         let when = self.pay_out(Withdrawal { amount, to, reference: reference.into(), replaces }).await?;
         let done = match when {
             None => return Ok(()),
@@ -194,7 +194,7 @@ impl Office<'_> {
         }
         let payees = payees.over(match present {
             Some(_) => self.firm().view(Contract::payeesCall {}).await?,
-            None => [self.firm().employers_purse().await?; 6],
+            None => [self.summary.officers.employer; 6],
         });
         let done =
             format!("The firm now pays in the ERC-20 {asset}. Deposit some with `veilpay payroll fund`.");

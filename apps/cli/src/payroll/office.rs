@@ -16,6 +16,7 @@ use super::{
     command::QuotaArg,
     party::AtFirm,
     results::{Done, Forecast},
+    wallets,
 };
 use crate::{exit::Exit, output::Output};
 
@@ -33,12 +34,17 @@ pub struct Office<'a> {
 
 impl<'a> Office<'a> {
     pub async fn open(firm: Firm<Native>, at: &'a AtFirm, output: Output) -> Result<Self> {
-        let (host, summary) = (at.party.host().await?, firm.summary().await?);
+        let (host, mut summary) = (at.party.host().await?, firm.summary().await?);
         let officers = &summary.officers;
         if ![officers.employer, officers.approver].contains(&host.actor()) {
             return Err(HostError::NotEmployer { account: host.actor(), employer: officers.employer }.into());
         }
-        Ok(Self { employer: Employer::new(firm), summary, at, host, output, reviewed: Cell::new(None) })
+        let employer = Employer::new(firm);
+        if host.actor() == officers.employer && !host.only_reads() && !host.earlier_readers().is_empty() {
+            wallets::sign_in_employer(&employer, host, output).await?;
+            summary = employer.firm().summary().await?;
+        }
+        Ok(Self { employer, summary, at, host, output, reviewed: Cell::new(None) })
     }
 
     pub fn firm(&self) -> &Firm<Native> {

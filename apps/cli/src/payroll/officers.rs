@@ -1,4 +1,4 @@
-//! Changing the employer's key, and the second approver.
+//! Changing the employer's key, its reader and the second approver, and the spares of both.
 
 use std::collections::BTreeMap;
 
@@ -47,7 +47,7 @@ pub async fn set(
     }
     if !is_done().await? {
         match async {
-            Office::open(firm.clone(), at, output).await?.set_officers(host, next, reader, consents).await
+            Office::open(firm.clone(), at, output).await?.set_officers(next, reader, consents).await
         }
         .await
         {
@@ -56,9 +56,9 @@ pub async fn set(
         }
     }
     let reader = firm.summary().await?.officers.reader;
-    if host.actor() == next.employer && !host.readers().contains(&reader) {
+    if host.actor() == next.employer && host.key_of(reader).is_err() {
         output.warn(format!(
-            "{reader} still reads for the firm. To read with this key, give its own consent as --consent"
+            "{reader} still reads for the firm. To read with this key, run `veilpay payroll reader`"
         ));
     }
     output.result(&Done::new(describe(next)))
@@ -83,10 +83,38 @@ fn describe(OfficerArgs { employer, approver }: &OfficerArgs) -> String {
     format!("The employer is now {employer}, and {second}.")
 }
 
+pub async fn take_over(firm: Firm<Native>, at: &AtFirm, output: Output) -> Result<()> {
+    let host = at.party.host().await?;
+    host.wait_for_earlier().await?;
+    Employer::new(firm.clone()).take_over(host.reader()).await?;
+    let now = firm.summary().await?.officers;
+    let next =
+        OfficerArgs { employer: now.employer, approver: Some(now.approver).filter(|it| !it.is_zero()) };
+    output.result(&Done::new(format!("{} Name a new spare, with `veilpay payroll spare`.", describe(&next))))
+}
+
+pub fn describe_spare(spare: Option<Address>, takes_tokens: bool) -> String {
+    let tokens = if takes_tokens { "with" } else { "but not" };
+    spare.map_or("Nobody may take your office over.".into(), |it| {
+        format!("{it} may take your office over, {tokens} your tokens. Keep its key safe.")
+    })
+}
+
 impl Office<'_> {
+    pub async fn name_spare(&self, spare: Option<Address>, tokens_follow: bool) -> Result<()> {
+        self.host.wait_for_earlier().await?;
+        self.employer.name_spare(spare, tokens_follow).await?;
+        self.output.result(&Done::new(describe_spare(spare, tokens_follow && !self.is_approver())))
+    }
+
+    pub async fn name_reader(&self) -> Result<()> {
+        self.host.wait_for_earlier().await?;
+        self.employer.name_reader(self.host.reader()).await?;
+        self.output.result(&Done::new(format!("{} reads for the firm.", self.host.reader())))
+    }
+
     async fn set_officers(
         &self,
-        host: &Native,
         next @ &OfficerArgs { employer, approver }: &OfficerArgs,
         reader: Option<Address>,
         consents: BTreeMap<Address, Bytes>,
@@ -101,15 +129,6 @@ impl Office<'_> {
                  with the same addresses. Give what that prints as --consent",
             ));
         };
-        if reader != now.reader
-            && !self.summary.token.is_zero()
-            && self.firm().employers_purse().await? == now.reader
-        {
-            self.output.warn(format!(
-                "if {} is a signer's own key, it keeps the tokens that it holds for the wallet",
-                now.reader
-            ));
-        }
         if reader != now.reader {
             self.output.warn(format!(
                 "the present key keeps all that it could read, and its quota pays until `veilpay payroll sponsor` names \
@@ -117,9 +136,6 @@ impl Office<'_> {
             ));
         }
         let job = Job::Officers { employer, approver, reader, consents };
-        if reader != now.reader && employer == now.employer {
-            self.employer.secure_purse(&host.readers()).await?;
-        }
         self.change(&job, describe(next)).await
     }
 }

@@ -5,9 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use veilpay_payroll::{Cents, Micros, Native, When};
-use veilpay_payroll_client::{
-    Error, Firm, Holder, WholeYear, Worker, abi::Contract::ContractErrors as Refusal,
-};
+use veilpay_payroll_client::{Error, Firm, Holder, WholeYear, Worker};
 use veilpay_protocol::{Address, Handle};
 
 use super::{
@@ -17,6 +15,7 @@ use super::{
     periods::{Found, Selection, label},
     results::{Collected, Credit, Done, name_employer},
     statements::{Payslip, Year},
+    wallets,
 };
 use crate::{exit::Exit, money_arg::recipient, output::Output};
 
@@ -98,48 +97,15 @@ impl WorkerArgs {
         Ok(firm)
     }
 
-    /// A contract wallet has no key to read with. Its signer's own does, unless a page has named a derived one.
-    async fn reader(&self, worker: &Worker<Native>) -> Result<Address> {
-        let (host, record) = (self.at.party.host().await?, worker.record().await?);
-        let own = self.at.party.identity()?.address();
-        if host.actor() == own || record.owner != host.actor() || record.reader == record.owner {
-            return Ok(own);
-        }
-        if host.readers().contains(&record.reader) {
-            return Ok(record.reader);
-        }
-        // Tokens that are the wallet's must not become a signer's.
-        match worker.holder().await {
-            Ok(Some(Holder::Wallet)) => Ok(host.reader()),
-            Ok(_) | Err(Error::Refused(Refusal::UnknownFunction(_))) => Ok(own),
-            Err(error) => Err(error.into()),
-        }
-    }
-
-    /// For a command that only shows something, and so must not take the pay from another signer of the wallet.
-    async fn onlooker(&self, firm: &Firm<Native>, output: Output) -> Result<Worker<Native>> {
-        let worker = self.open(firm, output).await?;
-        let (record, key) = (worker.record().await?, self.reader(&worker).await?);
-        if ![key, record.owner].contains(&worker.recipient().await?) && !firm.summary().await?.token.is_zero()
-        {
-            return Err(Exit::Refused.because(format!(
-                "{} reads for this wallet, and gets its pay. `veilpay recovery use {}` names your key in its place",
-                record.reader,
-                worker.account()
-            )));
-        }
-        self.naming_reader(worker, output).await
-    }
-
+    /// A contract wallet has no key to read with, so its signer's does.
     async fn worker(&self, firm: &Firm<Native>, output: Output) -> Result<Worker<Native>> {
-        self.naming_reader(self.open(firm, output).await?, output).await
-    }
-
-    /// For a command that credits the reader.
-    async fn payee(&self, firm: &Firm<Native>, output: Output) -> Result<Worker<Native>> {
-        let worker = self.worker(firm, output).await?;
-        if self.reader(&worker).await? != self.at.party.identity()?.address() {
-            worker.declare_reader().await?;
+        let (host, worker) = (self.at.party.host().await?, self.open(firm, output).await?);
+        let reader = worker.record().await?.reader;
+        if host.key_of(reader).is_err() || wallets::is_outdated(reader, host).await {
+            let key = self.at.party.identity()?.address();
+            output.progress(format!("Naming {key} as the key that reads for you"));
+            worker.name_reader(key).await?;
+            wallets::sign_in(worker.wallet(key).await?.as_ref(), host, output).await?;
         }
         Ok(worker)
     }
@@ -163,15 +129,6 @@ impl WorkerArgs {
                 record.owner,
                 worker.account()
             )));
-        }
-        Ok(worker)
-    }
-
-    async fn naming_reader(&self, worker: Worker<Native>, output: Output) -> Result<Worker<Native>> {
-        let (record, key) = (worker.record().await?, self.reader(&worker).await?);
-        if record.reader != key {
-            output.progress(format!("Naming {key} as the key that reads for you, and gets what you collect"));
-            worker.set_keys(key, Some(record.recovery)).await?;
         }
         Ok(worker)
     }
@@ -209,7 +166,7 @@ async fn open_payslip(
     args @ PayslipArgs { which, year, who }: &PayslipArgs,
     output: Output,
 ) -> Result<()> {
-    let worker = who.onlooker(firm, output).await;
+    let worker = who.worker(firm, output).await;
     if let Err(Some(&Error::NotAWorker(account))) = worker.as_ref().map_err(|error| error.downcast_ref())
         && account == who.at.party.identity()?.address()
         && let Some(old) = earlier::former_employer(firm, &who.at.party, account).await?
@@ -251,7 +208,7 @@ async fn open_payslip(
     let show_net = async {
         if !output.is_json() && !posting.is_reversal {
             let list = posting.handles().iter().copied().map(Handle).collect();
-            let key = who.at.party.host().await?.key_of(who.reader(&worker).await?)?;
+            let key = who.at.party.host().await?.key_of(worker.record().await?.reader)?;
             let net = who.at.party.client().await?.decrypt(key, &[Handle(posting.net())]).grants([list]);
             if let Ok(opened) = net.await {
                 output.progress(format!("Net pay: {}", Micros(opened.values[0].value)));
@@ -284,13 +241,13 @@ async fn draw(
     output: Output,
 ) -> Result<()> {
     let &Some(amount) = amount else {
-        let worker = who.onlooker(firm, output).await?;
+        let worker = who.worker(firm, output).await?;
         return output.result_at(
             employer_of(firm).await?,
             &Credit { drawn: None, when: None, headroom: worker.headroom().await? },
         );
     };
-    let (host, worker) = (who.at.party.host().await?, who.payee(firm, output).await?);
+    let (host, worker) = (who.at.party.host().await?, who.worker(firm, output).await?);
     output.progress(
         "The key nodes check that the amount fits, without seeing it. If you interrupt, run this again",
     );
@@ -312,8 +269,8 @@ async fn draw(
 pub async fn collect(mut who: WorkerArgs, output: Output) -> Result<()> {
     let firm = who.firm().await?.ok_or_else(needs_move)?;
     let collect = async {
-        let worker = who.payee(&firm, output).await?;
-        let collected = worker.collect(who.reader(&worker).await?).await?;
+        let worker = who.worker(&firm, output).await?;
+        let collected = worker.collect().await?;
         let token = firm.summary().await?.token;
         let actor = who.at.party.host().await?.actor();
         let wallet = (actor != who.at.party.identity()?.address()).then_some((actor, firm.address()));
@@ -343,10 +300,8 @@ pub async fn recovery(mut command: RecoveryCommand, output: Output) -> Result<()
                     )));
                 }
                 let worker = who.worker(&firm, output).await?;
-                let follower =
-                    if who.reader(&worker).await? == key { Holder::Worker } else { Holder::Wallet };
-                let holder = with_tokens.then_some(follower).or(without_tokens.then_some(Holder::Helper));
-                match worker.name_spare(address, holder).await {
+                let tokens_follow = with_tokens.then_some(true).or(without_tokens.then_some(false));
+                match worker.name_spare(address, tokens_follow).await {
                     Err(error @ veilpay_payroll_client::Error::UndeclaredKey) => {
                         return Err(Exit::BadInput.because(format!(
                             "{error}. Give --with-tokens if they are all the worker's, or --without-tokens if you only stand in"
@@ -356,17 +311,14 @@ pub async fn recovery(mut command: RecoveryCommand, output: Output) -> Result<()
                 }
                 let tokens = if worker.holder().await? == Some(Holder::Helper) { "but not" } else { "with" };
                 address.map_or("Nobody may take over.".into(), |it| {
-                    format!("{it} may take over, {tokens} this key's tokens. Keep its key safe.")
+                    format!("{it} may take over, {tokens} your tokens. Keep its key safe.")
                 })
             }
             RecoveryCommand::Use { lost, keys_are_lost, .. } => {
                 let actor = who.at.party.host().await?.actor();
                 let worker = Worker::open(firm.clone(), lost).await?;
-                let reader = who.reader(&worker).await?;
+                let reader = who.at.party.identity()?.address();
                 let left = worker.recover(actor, reader, keys_are_lost).await?;
-                if reader != who.at.party.identity()?.address() {
-                    worker.declare_reader().await?;
-                }
                 let mut done = format!(
                     "{actor} now acts for {lost}. Name a new recovery address, with `veilpay recovery set`."
                 );

@@ -5,19 +5,23 @@ use std::sync::Arc;
 use anyhow::Result;
 use futures::future::OptionFuture;
 use veilpay_payroll::{Employee, Keys, Native};
-use veilpay_payroll_client::{Error as FirmError, Firm, Worker};
+use veilpay_payroll_client::{Employer, Error as FirmError, Firm, Host, Wallet, Why, Worker};
 use veilpay_protocol::{Address, Identity};
 use veilpay_token::{Account, Token};
 
 use super::{AtToken, watch};
-use crate::{exit::Exit, payroll::failures::of_token};
+use crate::{
+    exit::Exit,
+    output::Output,
+    payroll::{failures::of_token, wallets},
+};
 
 pub(super) struct Holder {
     pub token: Token,
     pub host: Native,
     pub signer: Arc<Identity>,
-    /// The key that has the tokens: the signer's, or the one that it derives for a contract wallet.
-    pub owner: Arc<Identity>,
+    /// The signer, or the contract wallet that it signs for.
+    pub owner: Address,
     /// The owner, if the firm that was named pays it in this token.
     pub worker: Option<Worker<Native>>,
 }
@@ -29,13 +33,13 @@ impl Holder {
         let employee =
             at.payroll.zip(worker.as_ref()).map(|(firm, it)| Employee { firm, account: it.account() });
         Ok(Account::new(token.clone(), &watch(host.client()).await?, signer.clone())
-            .of(owner.clone())
-            .through(host.token_relayer(token.address(), owner.address(), employee)))
+            .of(*owner)
+            .through(host.token_relayer(token.address(), employee)))
     }
 }
 
 impl AtToken {
-    pub(super) async fn open(&self) -> Result<Holder> {
+    pub(super) async fn open(&self, output: Output) -> Result<Holder> {
         let (client, signer, timeout) = self.party.connect().await?;
         let host = Native::new(
             client.clone(),
@@ -56,51 +60,44 @@ impl AtToken {
             None | Some(Ok(_) | Err(FirmError::NotAWorker(_))) => None,
             Some(Err(error)) => return Err(error.into()),
         };
-        // A wallet's money goes to the key that reads for it.
-        let purse = match firm {
-            Some(firm) if self.wallet == Some(firm.summary().await?.officers.employer) => {
-                Some(firm.employers_purse().await?)
+        if actor != signer.address() {
+            self.sign_in(&host, address, firm, worker.as_ref(), output).await?;
+        }
+        Ok(Holder { token, host, signer, owner: actor, worker })
+    }
+
+    async fn sign_in(
+        &self,
+        host: &Native,
+        token: Address,
+        firm: Option<Firm<Native>>,
+        worker: Option<&Worker<Native>>,
+        output: Output,
+    ) -> Result<()> {
+        let (reader, mut found) = (host.reader(), None);
+        host.check_version().await.map_err(FirmError::from)?;
+        if let Some(worker) = worker {
+            host.relay_without_gas().await?;
+            worker.name_reader(reader).await?;
+            found = worker.wallet(reader).await?;
+        } else if let Some(firm) = firm
+            && firm.summary().await?.officers.employer == host.actor()
+        {
+            let employer = Employer::new(firm);
+            if employer.has_earlier_reader().await? {
+                employer.name_reader(reader).await?;
             }
-            _ => None,
-        };
-        let paid_to = match (self.wallet, &worker) {
-            (None, _) => Some(actor),
-            (_, Some(worker)) => Some(worker.record().await?.reader),
-            _ => None,
-        };
-        // The derived key comes first, since the signer's own can be reached without a wallet.
-        let readers @ [present, earlier] = host.readers();
-        let named = purse.filter(|it| readers.contains(it)).or(paid_to).or(purse).unwrap_or(present);
-        let key = if self.shared_key { earlier } else { named };
-        if key == earlier
-            && !self.shared_key
-            && token.is_held_for_others(key, actor).await.map_err(of_token)?
-        {
-            return Err(Exit::Refused.because(format!(
-                "{key} holds tokens of another wallet of yours too, and nothing tells them apart. --shared-key uses \
-                 them all. `veilpay payroll consent` and `officers` give an employer's wallet a key of its own"
-            )));
+            found = employer.wallet(reader).await?;
         }
-        // Neither key's balance would be the wallet's, and a reference would count under each.
-        if key == earlier
-            && key != present
-            && !self.shared_key
-            && token.has_credited(present).await.map_err(of_token)?
-        {
-            return Err(Exit::Refused.because(format!(
-                "this firm still pays that wallet's earlier key, {key}, and {present} holds its other tokens. Replace the \
-                 earlier one on this firm's page. Until then --shared-key uses it, and --token without --payroll the other"
-            )));
+        let wallet = found.unwrap_or_else(|| Wallet::new(host.clone(), token, reader));
+        if self.shared_key {
+            for left in wallet.sign_in(&host.earlier_readers()).await? {
+                if left.why != Why::NeedsKey {
+                    wallet.fetch(left.key).await?;
+                }
+            }
         }
-        let worker = worker.filter(|_| paid_to == Some(key));
-        let owner = host.key_of(key).cloned().map_err(|_| {
-            let step =
-                if worker.is_some() { format!("recovery use {actor}") } else { "payroll officers".into() };
-            Exit::Refused.because(format!(
-                "that wallet's tokens go to {key}, which is no key of yours. `veilpay {step}` names yours"
-            ))
-        })?;
-        Ok(Holder { token, host, signer, owner, worker })
+        wallets::sign_in(Some(&wallet), host, output).await
     }
 
     /// With its token. The environment may name any firm, so one without a token is no mistake.

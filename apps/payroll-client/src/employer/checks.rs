@@ -66,7 +66,6 @@ impl<H: Host> Employer<H> {
             }
             Job::Withdraw(withdrawal) => self.check_withdrawal(withdrawal).await,
             Job::Pay(payday) => self.check_payday(payday).await,
-            Job::Officers { employer, reader, .. } => self.check_heir(*employer, *reader).await,
             Job::Call(call) => match Contract::setRatesCall::abi_decode(call) {
                 Ok(call) => self.check_rates(&call.next).await,
                 Err(_) => Ok(()),

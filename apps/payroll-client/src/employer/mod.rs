@@ -13,12 +13,12 @@ mod covers;
 mod funding;
 mod hints;
 mod keyring;
+mod keys;
 mod money;
 mod outsiders;
 mod payees;
 mod paying;
 mod proposals;
-mod purses;
 mod register;
 mod releasing;
 mod reserves;
@@ -218,7 +218,6 @@ impl<H: Host> Employer<H> {
                 }
             }
             Job::SetTerms(_) => self.trim_reserves().await.map_err(|it| it.after(prepared.steps()))?,
-            Job::Officers { .. } => self.recover_purses().await.map_err(|it| it.after(prepared.steps()))?,
             Job::AdoptToken(_) => self.confirm_adoption().await?,
             _ => {}
         }
@@ -373,7 +372,7 @@ impl Job {
     }
 
     /// Whoever has the secret reads every name and note, so a proposal carries it only for steps that follow from it.
-    /// And a wallet's new signer, who cannot open it, must be able to name itself the reader.
+    /// And an employer who cannot open it must be able to hand the firm over.
     pub(crate) fn needs_secret(&self) -> bool {
         use Job::*;
         matches!(

@@ -119,13 +119,15 @@ impl<H: Host> Employer<H> {
         if due.iter().all(|it| it.run.payments < 2) {
             return Ok(Remittance::ByCount);
         }
-        let (payees, purse) =
-            futures::try_join!(self.firm.view(Contract::payeesCall {}), self.firm.employers_purse())?;
-        if payees[..WITHHOLDINGS] == [purse; WITHHOLDINGS] {
+        let (payees, summary) =
+            futures::try_join!(self.firm.view(Contract::payeesCall {}), self.firm.summary())?;
+        let employer = summary.officers.employer;
+        if payees[..WITHHOLDINGS] == [employer; WITHHOLDINGS] {
             return Ok(Remittance::ByCount);
         }
         // A line that goes to the employer has nothing to hide.
-        let own = array::from_fn(|line| if payees[line] == purse { Payers::Several } else { Payers::Nobody });
+        let own =
+            array::from_fn(|line| if payees[line] == employer { Payers::Several } else { Payers::Nobody });
         let (mut regular, mut itemised) = (own, own);
         for it in due {
             let of_kind = if it.run.isItemised { &mut itemised } else { &mut regular };

@@ -126,7 +126,7 @@ impl<H: Host> Employer<H> {
                 Ok(if is_done {
                     Vec::new()
                 } else {
-                    vec![self.handover_step(Contract::setOfficersCall { next, consents }).await?]
+                    vec![Step::of(Contract::setOfficersCall { next, consents }, None)]
                 })
             }
             Job::Call(call) if self.is_done_for_good(call).await? => Ok(Vec::new()),

@@ -1,13 +1,18 @@
 //! Uses of a former key that only logs show: any under 0.2.0, which noted none in its state, and an employer's.
 
-use alloy_primitives::{Address, B256};
+use alloy_primitives::Address;
 use alloy_sol_types::{SolEvent, sol};
 
 use super::Worker;
-use crate::{Error, Firm, Host, HostError, TxLog, abi::Contract, dead_ends::assetCall, firm::events};
+use crate::{
+    Error, Firm, Host, HostError, TxLog,
+    abi::{Contract, token::ConfidentialTransfer},
+    dead_ends::assetCall,
+    firm::events,
+    log_search::any_log,
+};
 
 sol! {
-    event ConfidentialTransfer(address indexed from, address indexed to, bytes32 indexed amount);
     event SpendRequested(address indexed from, bytes32 indexed check);
     event Transfer(address indexed from, address indexed to, uint256 amount);
 }
@@ -48,7 +53,7 @@ impl<H: Host> Worker<H> {
                 || firm.summary().await?.officers.employer == key)
         };
         let credits = vec![Some(ConfidentialTransfer::SIGNATURE_HASH), None, Some(key.into_word())];
-        self.any_log(token, credits, blocks, is_asked_for).await
+        any_log(&self.firm.host, token, credits, blocks, is_asked_for).await
     }
 
     /// By a spend, a deposit, or asking any firm for money.
@@ -62,40 +67,14 @@ impl<H: Host> Worker<H> {
             Ok(is_own)
         };
         let changes = vec![Some(Contract::KeysChanged::SIGNATURE_HASH), word];
-        let is_known = self.any_log(firm.address(), changes, (first, last), is_before).await?;
+        let is_known = any_log(&self.firm.host, firm.address(), changes, (first, last), is_before).await?;
         let Some(takeover) = takeover.filter(|_| is_known) else { return Ok(true) };
 
         let (since, asset) = ((takeover + 1, last), firm.view_at(token, &[assetCall]).await?[0]);
         let spends = vec![Some(SpendRequested::SIGNATURE_HASH), word];
         let deposits = vec![Some(Transfer::SIGNATURE_HASH), word, Some(token.into_word())];
-        Ok(self.any_log(token, spends, since, async |_, _| Ok(true)).await?
-            || self.any_log(asset, deposits, since, async |_, _| Ok(true)).await?
+        Ok(any_log(&self.firm.host, token, spends, since, async |_, _| Ok(true)).await?
+            || any_log(&self.firm.host, asset, deposits, since, async |_, _| Ok(true)).await?
             || self.has_asked(token, key, since).await?)
-    }
-
-    /// Goes through these blocks from the newest, until a log `fits`. It asks for as many at once as the ledger allows.
-    async fn any_log(
-        &self,
-        address: Address,
-        topics: Vec<Option<B256>>,
-        (first, last): (u64, u64),
-        mut fits: impl AsyncFnMut(u64, TxLog) -> Result<bool, Error>,
-    ) -> Result<bool, Error> {
-        let (mut end, mut span) = (last + 1, u64::MAX);
-        while end > first {
-            let start = end.saturating_sub(span).max(first);
-            match self.firm.host.logs_between((start, end - 1), address, topics.clone()).await {
-                Err(_) if end - start > 1 => span = (end - start) / 2,
-                found => {
-                    for (block, log) in found?.into_iter().rev() {
-                        if fits(block, log).await? {
-                            return Ok(true);
-                        }
-                    }
-                    (end, span) = (start, span.saturating_add(span / 8 + 1));
-                }
-            }
-        }
-        Ok(false)
     }
 }

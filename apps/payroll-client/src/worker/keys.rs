@@ -4,51 +4,45 @@ use alloy_primitives::{Address, Bytes, U256};
 
 use super::Worker;
 use crate::{
-    Error, Host, Message,
+    Error, Host, Message, Wallet,
     abi::{self, Contract, Contract::ContractErrors as Refusal},
+    handover::handover_rounds,
     message::PayrollReader,
+    wallet::doubt,
 };
 
-/// Whose tokens a key holds, numbered as in `Types.sol`.
+/// Whose tokens an address holds, numbered as in `Types.sol`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Holder {
-    /// They go to the spare that this key names, when that takes over.
+    /// They go to the spare that it names, when that takes over.
     Worker = 1,
     /// It stands in for the worker, and keeps them.
     Helper,
-    /// It was derived to hold a contract wallet's, which follow that wallet to its next signer too.
+    /// It is a contract wallet's earlier reader, and holds only what wallets were paid.
     Wallet,
 }
 
 impl<H: Host> Worker<H> {
+    /// Makes `reader` the key that reads for this worker, unless it is. A contract wallet needs one.
+    pub async fn name_reader(&self, reader: Address) -> Result<(), Error> {
+        let now = self.record().await?;
+        if now.reader == reader { Ok(()) } else { self.send_keys(now.owner, reader, now.recovery).await }
+    }
+
+    /// This worker's account at the firm's token, if it is a contract wallet.
+    pub async fn wallet(&self, reader: Address) -> Result<Option<Wallet<H>>, Error> {
+        Wallet::at(&self.firm, self.account, reader).await
+    }
+
     /// Whose tokens `key` has said that it holds. The one that was hired holds the worker's unless it says otherwise.
     async fn holder_of(&self, key: Address) -> Result<Option<Holder>, Error> {
         let number = self.firm.view(Contract::holderOfCall { account: self.account, key }).await?;
         Ok([Holder::Worker, Holder::Helper, Holder::Wallet].into_iter().find(|it| *it as u8 == number))
     }
 
-    /// The same for the key that gets this worker's pay.
+    /// The same for the address that acts for this worker.
     pub async fn holder(&self) -> Result<Option<Holder>, Error> {
-        self.holder_of(self.recipient().await?).await
-    }
-
-    /// Says so, with that key.
-    pub async fn declare_key(&self, holder: Holder) -> Result<(), Error> {
-        self.declare(self.recipient().await?, holder).await
-    }
-
-    /// For a reader that was derived for this worker's own wallet: says that it holds only that wallet's tokens, unless it
-    /// has said anything. Or they would be out of reach once the wallet has another signer.
-    pub async fn declare_reader(&self) -> Result<(), Error> {
-        if self.firm.summary().await?.token.is_zero() || self.record().await?.owner != self.account {
-            return Ok(());
-        }
-        match self.holder().await {
-            Ok(None) => self.declare_key(Holder::Wallet).await,
-            // An earlier release's code must not keep anybody from reading.
-            Ok(Some(_)) | Err(Error::Refused(Refusal::UnknownFunction(_))) => Ok(()),
-            Err(error) => Err(error),
-        }
+        self.holder_of(self.record().await?.owner).await
     }
 
     /// If `key` is a former one or a wallet's signer, ends everyone else's right to its tokens, and gives true.
@@ -65,8 +59,9 @@ impl<H: Host> Worker<H> {
         self.firm.send_as(key, call).await.map(drop)
     }
 
-    /// Names the address that may take over if this worker's key is lost. Either guess about the tokens could lose them.
-    pub async fn name_spare(&self, spare: Option<Address>, mut holder: Option<Holder>) -> Result<(), Error> {
+    /// Names the address that may take over if this worker's key is lost. Either guess about the tokens could lose them,
+    /// so only an address that has said before whether `tokens_follow`, or was hired, may leave that open.
+    pub async fn name_spare(&self, spare: Option<Address>, tokens_follow: Option<bool>) -> Result<(), Error> {
         let now = self.record().await?;
         if let Some(spare) = spare.filter(|it| *it != now.recovery) {
             if spare == now.owner {
@@ -74,20 +69,18 @@ impl<H: Host> Worker<H> {
             }
             self.firm.refuse_dead_ends(&[spare]).await?;
         }
-        if spare.is_some() && holder.is_none() {
-            let said = self.holder().await?.ok_or(Error::UndeclaredKey)?;
-            // A signer's word holds for one spare only.
-            holder = (said == Holder::Worker && self.recipient().await? != now.owner).then_some(said);
+        if spare.is_some() && tokens_follow.is_none() {
+            self.holder().await?.ok_or(Error::UndeclaredKey)?;
         }
         // In this order, an address never has a right to tokens that was meant for another.
-        if holder == Some(Holder::Helper) {
-            self.declare_key(Holder::Helper).await?;
+        if tokens_follow == Some(false) {
+            self.declare(now.owner, Holder::Helper).await?;
         }
         self.set_keys(now.reader, spare).await?;
-        match holder {
-            None | Some(Holder::Helper) => Ok(()),
-            Some(holder) => self.declare_key(holder).await,
+        if tokens_follow == Some(true) {
+            self.declare(now.owner, Holder::Worker).await?;
         }
+        Ok(())
     }
 
     /// Names the key that reads for this worker, and the address that may take over if its own key is lost.
@@ -102,7 +95,10 @@ impl<H: Host> Worker<H> {
         if recovery.is_some_and(|it| !it.is_zero()) {
             self.carry(&now).await?;
         }
-        let (owner, recovery) = (now.owner, recovery.unwrap_or_default());
+        self.send_keys(now.owner, reader, recovery.unwrap_or_default()).await
+    }
+
+    async fn send_keys(&self, owner: Address, reader: Address, recovery: Address) -> Result<(), Error> {
         let consent = self.consent_of(reader, owner).await?;
         self.firm
             .send_as(owner, Contract::setKeysCall { account: self.account, reader, recovery, consent })
@@ -122,64 +118,52 @@ impl<H: Host> Worker<H> {
         reader: Address,
         are_lost: bool,
     ) -> Result<Vec<Address>, Error> {
-        let replaced = self.recipient().await?;
-        let (account, now) = (self.account, self.record().await?);
+        let (firm, account, now) = (&self.firm, self.account, self.record().await?);
+        let mut replaced = Vec::new();
         if now.owner != spare {
+            firm.host.check_version().await?;
+            replaced = vec![now.owner, firm.view(Contract::earlierReaderOfCall { party: account }).await?];
             let consent = self.consent_of(reader, spare).await?;
-            match self.firm.send_as(spare, Contract::recoverCall { account, reader, consent }).await {
+            match firm.send_as(spare, Contract::recoverCall { account, reader, consent }).await {
                 // An earlier try was still on its way.
                 Err(Error::Refused(Refusal::NotTheWorker(_))) if self.record().await?.owner == spare => {}
                 sent => drop(sent?),
             }
-        } else if now.reader != reader {
-            self.set_keys(reader, Some(now.recovery)).await?;
         }
-        let keys = self.keys().await?;
-        let to = if keys.recipient == spare { spare } else { reader };
-        let (firm, token, mut left) = (&self.firm, self.firm.summary().await?.token, Vec::new());
-        for former in [account].into_iter().chain(keys.declared) {
+        self.name_reader(reader).await?;
+        let (token, mut left) = (firm.summary().await?.token, Vec::new());
+        if token.is_zero() {
+            return Ok(left);
+        }
+        let declared = firm.view(Contract::keysOfCall { account }).await?.declared;
+        for former in [account].into_iter().chain(declared).filter(|it| *it != spare) {
+            let mut rounds = handover_rounds(&firm.host, token, former).await?;
             if !firm.view(Contract::canRecoverTokensCall { account, former }).await? {
-                if are_lost
-                    && former != keys.recipient
-                    && !token.is_zero()
-                    && firm.holds(token, former).await?
-                {
-                    left.push(former);
-                }
+                left.extend((are_lost && !rounds.is_empty()).then_some(former));
                 continue;
             }
-            let mut rounds = firm.handover_rounds(token, former).await?;
-            let gives_all = former == replaced && now.owner != spare
-                || self.holds_only_a_wallets(token, former).await?
-                || are_lost && !rounds.is_empty() && !self.may_be_in_use(token, former).await?;
-            if !gives_all && !std::mem::take(&mut rounds).is_empty() {
+            let gives_all = match self.holder_of(former).await? {
+                _ if rounds.is_empty() => true,
+                Some(Holder::Wallet) => {
+                    let said = firm.view_at(token, &[abi::token::dedicatedToCall { key: former }]).await?[0];
+                    are_lost || doubt(&firm.host, token, former, &[spare, said]).await?.is_none()
+                }
+                _ => replaced.contains(&former) || are_lost && !self.may_be_in_use(token, former).await?,
+            };
+            if !gives_all {
+                rounds.clear();
                 left.push(former);
             }
-            let known = firm.view_at(token, &[abi::token::formersOfCall { account: to }]).await?.remove(0);
+            let known = firm.view_at(token, &[abi::token::formersOfCall { account: spare }]).await?.remove(0);
             // Even so it hands over the references that it has used.
             if rounds.is_empty() && known.iter().all(|it| it.key != former) {
                 rounds.push(U256::ZERO);
             }
             for end in rounds {
-                firm.send_as(spare, Contract::recoverTokensCall { account, former, to, end }).await?;
+                firm.send_as(spare, Contract::recoverTokensCall { account, former, to: spare, end }).await?;
             }
         }
         Ok(left)
-    }
-
-    /// Under 0.2.0 a signer derived one key for all its wallets.
-    async fn holds_only_a_wallets(&self, token: Address, key: Address) -> Result<bool, Error> {
-        Ok(self.holder_of(key).await? == Some(Holder::Wallet)
-            && self.firm.view_at(token, &[abi::token::dedicatedToCall { key }]).await?[0] != token)
-    }
-
-    /// The key that gets this worker's pay.
-    pub async fn recipient(&self) -> Result<Address, Error> {
-        Ok(self.keys().await?.recipient)
-    }
-
-    async fn keys(&self) -> Result<Contract::keysOfReturn, Error> {
-        self.firm.view(Contract::keysOfCall { account: self.account }).await
     }
 
     /// A new reader agrees by its signature, unless it is the owner itself.

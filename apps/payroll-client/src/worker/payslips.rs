@@ -206,7 +206,7 @@ impl<H: Host> Worker<H> {
         if !self.firm.has_granted(worker.reader, &lines).await? {
             let inputs = self.firm.inputs_of(account, posting.run, index).await?;
             let payment = abi::Posting::Payment { account, inputs, sums: Vec::new(), note: Bytes::new() };
-            self.firm.send_as(worker.owner, Contract::reissueCall { year, index, payment }).await?;
+            self.firm.send_as(worker.reader, Contract::reissueCall { year, index, payment }).await?;
         }
         Ok((Figures::of_payment(&self.firm.open_list(worker.reader, &lines).await?), None))
     }
@@ -290,7 +290,7 @@ impl<H: Host> Worker<H> {
                 )?;
                 return Ok((Figures::of_sums(&values, &extras), sums));
             }
-            firm.send_as(worker.owner, Contract::reissueYearCall { account, year }).await?;
+            firm.send_as(worker.reader, Contract::reissueYearCall { account, year }).await?;
         }
         Err(Error::KeepsChanging)
     }

@@ -1,7 +1,7 @@
 //! The secret that keys a worker's references, so that nobody can guess an advance from its idempotency key.
 //!
-//! The firm keeps it from the first advance on, so it outlives a key, and a wallet need not sign alike twice. It begins
-//! as a signature of the worker's key, as did that of every advance under 0.2.0.
+//! The firm keeps it from the first advance on, so it outlives a key, and a wallet need not sign alike twice. For a plain
+//! key it begins as a signature, as did that of every advance under 0.2.0.
 
 use alloy_primitives::B256;
 use veilpay_payroll_rules::Cents;
@@ -10,8 +10,9 @@ use super::{Worker, remainder};
 use crate::{
     Error, Host, Message,
     abi::{self, Contract},
-    bindings, earlier_reader_secret, exposes_earlier_reader,
+    bindings,
     message::PayrollKey,
+    reader_secret,
     secret::Secret,
 };
 
@@ -62,17 +63,15 @@ impl<H: Host> Worker<H> {
 
     pub(super) async fn derived_secret(&self, worker: &abi::Worker) -> Result<Secret, Error> {
         let host = &self.firm.host;
+        // A wallet's signature may be public.
+        if self.firm.is_wallet(worker.owner).await? {
+            return Ok(Secret::derive(host.random().as_slice()));
+        }
         let purpose =
             "Recognize my advances at this firm. Sign this only on a payroll page that you trust.".into();
         let message = Message::new(&host.network(), self.firm.address(), &PayrollKey { purpose });
         let signature = host.sign(worker.owner, &message).await?;
-        // Only a secret that is kept before the first advance may differ from that of 0.2.0.
-        let seed = if worker.drawnUnder.is_zero() && exposes_earlier_reader(&signature) {
-            host.random()
-        } else {
-            earlier_reader_secret(&signature)
-        };
-        Ok(Secret::derive(seed.as_slice()))
+        Ok(Secret::derive(reader_secret(&signature).as_slice()))
     }
 
     /// Has the firm keep it, unless it has one already.

@@ -1,10 +1,10 @@
 //! Keys that were replaced, above all under the code of 0.2.0.
 
-use alloy_primitives::{Address, B256, Bytes, U256};
+use alloy_primitives::{Address, B256, U256};
 use alloy_sol_types::{SolCall, sol};
 use futures::executor::block_on;
 use veilpay_payroll_client::{
-    Backing, Employer, Error, Founding, Host, Job, Plaintext, Withdrawal, Worker, abi::Contract,
+    Backing, Employer, Founding, Host, Job, Plaintext, Withdrawal, Worker, abi::Contract,
 };
 use veilpay_payroll_rules::Micros;
 
@@ -201,33 +201,6 @@ fn a_deposit_that_the_first_employer_made_under_0_2_0_is_found_by_its_heir() {
         let (reference, others) = heir.deposit_reference(dollars(50), "wire-1").await.unwrap();
         assert_eq!(reference, text);
         assert!(others.contains(&desk.address_of("boss")));
-    })
-}
-
-#[test]
-fn a_wallets_tokens_go_to_no_reader_that_cannot_say_that_they_are_the_wallets() {
-    block_on(async {
-        let desk = Desk::open(Setup { code: Code::Present, ..OLD }).await;
-        let wallet = desk.world.wallet("boss");
-        let (mut signer, employer) = (desk.party("boss"), wallet);
-        let reader = signer.reader();
-        signer.wallet = Some(wallet);
-        let message = desk.employer().await.consent(employer, None, Some(reader)).await.unwrap();
-        let consents = [(wallet, signer.sign(wallet, &message).await.unwrap())].into();
-        desk.must(Job::Officers { employer, approver: None, reader, consents }).await;
-        let office = Employer::new(desk.firm(&signer).await);
-        office.dedicate_purse(&[reader]).await.unwrap();
-        let naming = |reader| Job::Officers {
-            employer,
-            approver: None,
-            reader,
-            consents: [(wallet, Bytes::new())].into(),
-        };
-        let absent = desk.party("next").reader();
-        assert!(
-            matches!(office.check(&naming(absent)).await, Err(Error::OtherSignersReader(it)) if it == absent)
-        );
-        office.check(&naming(signer.reader())).await.unwrap();
     })
 }
 

@@ -7,7 +7,7 @@ use std::fmt::Write;
 use alloy_primitives::Address;
 use futures::executor::block_on;
 use veilpay_payroll_client::{
-    Amounts, Due, Employer, Error, Funds, Holder, Items, Job, NewTerms, PaymentId,
+    Amounts, Due, Employer, Error, Funds, Items, Job, NewTerms, PaymentId,
     abi::{Contract, Rates},
 };
 use veilpay_payroll_rules::Micros;
@@ -49,8 +49,8 @@ impl Action {
             },
             Self::Revoke(outsider) => employer.revoke(*outsider).await.map(drop),
             Self::Advance => desk.worker(party).await?.advance(dollars(400), "rent").await.map(drop),
-            Self::Collect => desk.worker(party).await?.collect(desk.address_of("ann")).await.map(drop),
-            Self::NameSpare => desk.worker(party).await?.name_spare(Some(spare), Some(Holder::Worker)).await,
+            Self::Collect => desk.worker(party).await?.collect().await.map(drop),
+            Self::NameSpare => desk.worker(party).await?.name_spare(Some(spare), Some(true)).await,
             Self::Recover => {
                 let worker = veilpay_payroll_client::Worker::open(desk.firm(party).await, desk.staff()[0]);
                 worker.await?.recover(spare, spare, false).await.map(drop)

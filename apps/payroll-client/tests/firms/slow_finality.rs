@@ -24,7 +24,7 @@ fn pay_holds_advances_and_withdrawals_all_finish() {
             let officer = desk.officer(if has_approver { "cfo" } else { "boss" }).await;
             officer.release(&officer.firm().due().await.unwrap()).await.unwrap();
             desk.must(desk.withdrawal("loan")).await;
-            ann.collect(ann.account()).await.unwrap();
+            ann.collect().await.unwrap();
             assert_eq!(
                 ["ann", "bank"].map(|it| desk.tokens_of(it)),
                 [6_120, 900].map(|it| dollars(it).into())

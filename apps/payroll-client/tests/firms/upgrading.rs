@@ -37,7 +37,7 @@ fn earlier_code_is_read_and_nothing_is_sent_to_it_until_the_release() {
                 desk.carry_out(&boss, &pay(2)).await,
                 employer.void_approvals().await,
                 worker.advance(dollars(10), "bike").await.map(drop),
-                worker.collect(ann.actor()).await.map(drop),
+                worker.collect().await.map(drop),
                 Employer::create(boss.clone(), &founding, "Beta").await.map(drop),
             ] {
                 assert!(matches!(refused, Err(Error::Refused(UnknownFunction(_)))), "{code:?}: {refused:?}");
@@ -46,7 +46,7 @@ fn earlier_code_is_read_and_nothing_is_sent_to_it_until_the_release() {
 
             desk.world.release(Code::Present);
             desk.carry_out(&boss, &pay(2)).await.unwrap();
-            assert_eq!(worker.collect(ann.actor()).await.unwrap(), dollars(6_120).into());
+            assert_eq!(worker.collect().await.unwrap(), dollars(6_120).into());
         }
     })
 }
@@ -64,6 +64,7 @@ fn a_firm_that_got_its_approver_under_0_2_0_pays_and_only_its_officers_open_the_
             };
             let desk = Desk::open(setup).await;
             desk.world.release(Code::Present);
+            desk.employer().await.name_reader(desk.party("boss").reader()).await.unwrap();
             let job = Job::Pay(payday(month(2027, 1), &desk.staff(), false));
             desk.carry_out(&desk.party("boss"), &job).await.unwrap();
             let totals = desk.employer().await.totals(1).await.unwrap();

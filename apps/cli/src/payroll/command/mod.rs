@@ -46,6 +46,9 @@ pub enum Command {
         rates: RateArgs,
         #[command(flatten)]
         payees: PayeeArgs,
+        /// Another key or a wallet, which can take the firm and your tokens over if your key is lost
+        #[arg(long, value_name = "ADDRESS", value_parser = crate::money_arg::recipient, conflicts_with = "first_release")]
+        spare: Option<Address>,
         #[command(flatten)]
         reference: ReferenceArg,
         #[command(flatten)]
@@ -218,6 +221,9 @@ impl Command {
                 | N::Statements { at, .. }
                 | N::Consent { at, .. }
                 | N::Officers { at, .. }
+                | N::Reader { at }
+                | N::Spare { at, .. }
+                | N::TakeOver { at }
                 | N::Cancel { at, .. },
             ) => Some(at),
         }

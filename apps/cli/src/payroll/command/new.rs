@@ -169,6 +169,27 @@ pub enum NewCommand {
         #[command(flatten)]
         at: AtFirm,
     },
+    /// As the employer, read for the firm with this key from now on. That voids every open proposal
+    Reader {
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Name the address that may take your office if your key is lost. Whoever has its key can, at any time
+    Spare {
+        /// Without it, nobody may
+        #[arg(value_parser = crate::money_arg::recipient)]
+        address: Option<Address>,
+        /// Keep this key's tokens. Otherwise an employer's spare gets them all when it takes over
+        #[arg(long)]
+        without_tokens: bool,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Take the office of the employer or second approver who named this key as its spare
+    TakeOver {
+        #[command(flatten)]
+        at: AtFirm,
+    },
     /// Void whatever of a proposal is not sent yet
     Cancel {
         /// The file that `--proposal` wrote

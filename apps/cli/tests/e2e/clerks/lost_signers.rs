@@ -1,11 +1,10 @@
-//! A contract wallet guards an officer against a lost key.
+//! A contract wallet or a spare guards an officer against a lost key.
 
 use std::{fs, sync::Arc};
 
 use alloy_sol_types::{SolCall, sol};
 use veilpay_chain::{Sender, Tx};
 use veilpay_node::identity_file;
-use veilpay_payroll_client::abi::Contract::pursesCall;
 use veilpay_protocol::Address;
 use veilpay_token::abi::Token::depositCall;
 
@@ -70,8 +69,8 @@ async fn a_firm_and_its_money_go_on_when_the_wallets_of_both_officers_lose_their
 
     let new @ [employer, approver] =
         [desk.lose(old[0], "next-owner").await, desk.lose(old[1], "next-cfo").await];
-    desk.by_both(new, &desk.appointment_of(new).await).await;
-    assert!(desk.client().await.firm().view(pursesCall {}).await.unwrap().isDedicated);
+    desk.by(employer, "treasury").await.failed(4, "payroll reader");
+    desk.by(employer, "reader").await.succeeded();
     let line = desk.line(employer.0, &format!("token balance --json --wallet {}", employer.1));
     let without_firm = line.replace(&format!("--payroll {}", desk.payroll), &format!("--token {address}"));
     assert_ne!(veilpay(desk.dir(), &without_firm).await.json()["balance"], "0.00");
@@ -95,4 +94,30 @@ async fn a_firm_and_its_money_go_on_when_the_wallets_of_both_officers_lose_their
     late.failed(3, "another amount");
     let treasury = office.run(employer.0, &format!("payroll treasury --wallet {}", employer.1)).await;
     assert_eq!(treasury.json()["treasury"], "7.00");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_spares_of_both_officers_take_over_the_firm_and_the_employers_tokens() {
+    let (mut desk, token) = Desk::backed().await;
+    let [boss, cfo, heir, deputy] = ["boss", "cfo", "heir", "deputy"].map(|name| desk.party(name));
+    let fund = format!("fund {cfo} {heir} {deputy} --key funder.key --network network.toml");
+    veilpay(desk.net.plan().dir(), &fund).await.succeeded();
+    desk.payroll = desk.create(&format!("--token {token} --spare {heir} --reference spares")).await;
+    desk.boss("fund 5000").await.succeeded();
+    desk.boss("withdraw 700 --reference profit").await.succeeded();
+    let officers = format!("--employer {boss} --approver {cfo}");
+    let consent = desk.consent("cfo", &officers).await;
+    desk.boss(&format!("officers {officers} {consent}")).await.succeeded();
+    desk.run("deputy", "payroll take-over").await.failed(4, "has named");
+    desk.run("cfo", &format!("payroll spare {deputy}")).await.succeeded();
+
+    for spare in ["heir", "deputy", "heir"] {
+        desk.run(spare, "payroll take-over").await.succeeded();
+    }
+    desk.boss("treasury").await.failed(4, "employer");
+    let line = "payroll withdraw 4300 --reference all --proposal job.json";
+    desk.run("heir", line).await.failed(5, "waits for");
+    desk.run("deputy", line).await.succeeded();
+    desk.run("heir", line).await.succeeded();
+    assert_eq!(desk.tokens("heir").await["balance"], "5000.00");
 }

@@ -27,7 +27,7 @@ impl Thawed<Expected> {
     async fn assert_opens_whole(&self, client: &Client) {
         assert_eq!(stores::operators_that_worked(client).await, [0usize; 0]);
         self.compare(&self.expected.reads).await;
-        assert_eq!(self.expected.sequels.len(), 9);
+        assert_eq!(self.expected.sequels.len(), 11);
         let play = async |sequel: &Vec<Read>| {
             for step in sequel {
                 self.run(step).await;

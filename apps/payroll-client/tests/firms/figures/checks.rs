@@ -80,7 +80,7 @@ impl Story {
             Err(Error::Unreadable(_)) if person.keys.len() > 1 => None,
             found => Some(found.unwrap()),
         };
-        let collected = worker.collect(desk.address_of(key)).await.unwrap();
+        let collected = worker.collect().await.unwrap();
         assert_eq!(uncollected.unwrap_or(collected), collected);
         let paid = sum(self.payments.iter().filter(|it| it.worker == index && it.run != 0 && !it.is_due));
         assert_eq!(desk.tokens_of(key).0, paid[NET] + person.ever_drawn);

@@ -10,7 +10,7 @@ use futures::executor::block_on;
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use veilpay_payroll_client::{
-    Amounts, Error, Holder, Items, Job, NewTerms, Pay, PayPeriod, Payday, PaymentId, Worker,
+    Amounts, Error, Items, Job, NewTerms, Pay, PayPeriod, Payday, PaymentId, Worker,
     abi::{Contract, Rates},
 };
 use veilpay_payroll_rules::Cents;
@@ -131,8 +131,7 @@ impl Story {
                 self.desk.boss = heir;
             }
             _ if self.desk.token.is_some() && is_released => {
-                let reader = self.desk.address_of(self.staff[worker].keys.last().unwrap());
-                self.worker(&self.desk, worker).await.collect(reader).await.unwrap();
+                self.worker(&self.desk, worker).await.collect().await.unwrap();
             }
             _ => {}
         }
@@ -284,7 +283,7 @@ impl Story {
     async fn recover(&mut self, worker: usize) {
         let name = format!("{}'s spare", self.staff[worker].keys.last().unwrap());
         let spare = self.desk.address_of(&name);
-        self.worker(&self.desk, worker).await.name_spare(Some(spare), Some(Holder::Worker)).await.unwrap();
+        self.worker(&self.desk, worker).await.name_spare(Some(spare), Some(true)).await.unwrap();
         let lost = Worker::open(self.desk.firm(&self.desk.party(&name)).await, self.account(worker)).await;
         lost.unwrap().recover(spare, spare, false).await.unwrap();
         self.staff[worker].keys.push(name);

@@ -68,7 +68,7 @@ impl World {
     /// The same name always has the same key.
     pub fn party(&self, name: &str) -> Party {
         let own = key(name);
-        let reader = reader_secret(own.sign(Message::sign_in(&self.network()).digest).0.as_slice(), None);
+        let reader = reader_secret(own.sign(Message::sign_in(&self.network()).digest).0.as_slice());
         let keys = Rc::new([own, Identity::from_secret(&reader.0).unwrap()]);
         Party { world: self.clone(), keys, wallet: None, is_of_this_release: false, fate: Rc::default() }
     }
