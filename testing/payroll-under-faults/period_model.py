@@ -45,6 +45,31 @@ class Part:
 
 
 @dataclass
+class Slip:
+    """A payment or its reversal, with the worker's sums up to it."""
+
+    run: int
+    part: int
+    year: int
+    is_ordinary: bool
+    is_reversal: bool
+    amounts: list[int]
+    sums: list[int]
+    balance: int
+
+    def is_after(self, other: "Slip") -> bool:
+        """A run with a higher number is for a later day."""
+        return self.run > other.run if self.is_ordinary and other.is_ordinary else self.part > other.part
+
+    def count(self, amounts: list[int], sign: int) -> None:
+        self.sums, self.balance = add(self.sums, [sign * it for it in amounts]), self.balance + sign * amounts[NET]
+
+    def shown(self) -> Json:
+        slip = {"run": self.run, "is_reversal": self.is_reversal, "amounts": lines(self.amounts), "year_to_date": lines(self.sums)}
+        return {**slip, "bonus_to_date": text(self.sums[BONUS]), "balance": text(self.balance)}
+
+
+@dataclass
 class PeriodBooks(Books):
     parts: dict[int, Part] = field(default_factory=dict)
     released: int = 0
@@ -52,6 +77,7 @@ class PeriodBooks(Books):
     payments: dict[tuple[int, str], Payment] = field(default_factory=dict)  # By run and worker.
     reversed: set[tuple[int, str]] = field(default_factory=set)
     without_credit: set[str] = field(default_factory=set)
+    standing: dict[str, list[Slip]] = field(default_factory=dict)  # Each worker's, in the order in which they add up.
 
     def latest_run(self) -> int:
         return self.parts[max(self.parts)].run if self.parts else 0
@@ -175,7 +201,7 @@ class PeriodBooks(Books):
         if share:
             worker.owed_share -= share
             worker.drawn *= worker.owed_share > 0
-        self.book(event, amounts, 1)
+        self.book(event, amounts, 1, is_ordinary=not args.get("off-cycle"))
 
     def reverse(self, event: Json) -> None:
         payment, worker = self.payments.pop((event["run"], event["worker"])), self.workers[event["worker"]]
@@ -186,17 +212,33 @@ class PeriodBooks(Books):
         if not self.parts[event["part"]].paid:
             self.stopped.discard(event["part"])
 
-    def book(self, event: Json, amounts: list[int], sign: int) -> None:
+    def book(self, event: Json, amounts: list[int], sign: int, is_ordinary: bool = True) -> None:
         worker, signed = self.workers[event["worker"]], [sign * it for it in amounts]
         worker.balance += signed[NET]
         year = worker.years[self.year] = add(worker.years.get(self.year, [0] * len(signed)), signed)
-        slip = {"run": event["run"], "is_reversal": sign < 0, "amounts": lines(amounts), "year_to_date": lines(year)}
-        slip.update(bonus_to_date=text(year[BONUS]), balance=text(worker.balance))
-        # The latest of all is under 0.
-        worker.payslips[event["run"]] = worker.payslips[0] = event["part"], slip
+        slip = worker.payslips[event["run"]] = Slip(event["run"], event["part"], self.year, is_ordinary, sign < 0, amounts, year, worker.balance)
+        if not self.place(slip, self.standing.setdefault(event["worker"], [])):
+            worker.payslips[0] = slip  # The newest of all is under 0.
         self.treasury -= signed[GROSS] + signed[REIMBURSEMENT]
         part = self.parts.get(event["part"], Part(event["run"]))
         self.parts[event["part"]] = Part(part.run, part.paid + sign, add(part.totals, before_repayment(signed)), self.treasury)
+
+    def place(self, slip: Slip, standing: list[Slip]) -> list[Slip]:
+        """Puts a payment where it counts, or takes a reversed one out, and gives those that come after it."""
+        if slip.is_reversal:
+            at = next(at for at, it in enumerate(standing) if it.run == slip.run)
+            del standing[at]
+            later = standing[at:]
+        else:
+            earlier = [it.year < slip.year or (it.is_ordinary and slip.is_ordinary and it.run < slip.run) for it in standing]
+            at = next((at for at, it in enumerate(standing) if it.is_after(slip) and not any(earlier[at:])), len(standing))
+            later = standing[at:]
+            standing.insert(at, slip)
+            for it in later:
+                slip.count(it.amounts, -1)
+        for it in later:
+            it.count(slip.amounts, -1 if slip.is_reversal else 1)
+        return later
 
     def granted(self, reader: str) -> dict[int, Part]:
         return {key[1]: it for key, it in self.disclosed.items() if key[0] == reader and len(key) == 2}
@@ -205,8 +247,8 @@ class PeriodBooks(Books):
         verb, args, who = errand["verb"], errand["args"], errand["who"]
         is_employer, run = who == self.employer, args.get("run") or self.latest_run()
         if verb == "payslip":
-            part, slip = self.workers.get(who, Worker()).payslips.get(args["run"], (0, None))
-            return slip and [slip, {"is_due": part > self.released}]
+            slip = self.workers.get(who, Worker()).payslips.get(args["run"])
+            return slip and [slip.shown(), {"is_due": slip.part > self.released}]
         if verb == "headroom" and (self.has_repayment_due(who) or who in self.without_credit):
             return NO_FIGURE
         if verb == "totals":
