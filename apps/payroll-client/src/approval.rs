@@ -7,7 +7,7 @@ use alloy_sol_types::{SolCall, SolValue};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Message, Network,
+    Check, Message, Network,
     abi::{Approvals, Contract},
     employer::{Exposure, Keyring},
     message::PayrollApproval,
@@ -48,6 +48,15 @@ pub struct Proposal {
     /// The second approver's. It is empty until then, and in a firm that has none.
     #[serde(skip)]
     pub countersignature: Bytes,
+    /// How many it has. Zero in a file of an earlier release.
+    #[serde(skip)]
+    pub(crate) steps: u16,
+    /// Those of the employer's review. Nothing bears them out.
+    #[serde(default)]
+    pub checks: Vec<Check>,
+    /// The secrets of its workers' profiles, if it lacks the firm's.
+    #[serde(default)]
+    pub(crate) name_keys: BTreeMap<Address, Secret>,
     /// The most that a step may take. A ledger's limit can change, and an approver must get the same steps.
     pub(crate) step_gas: u64,
     pub(crate) seed: B256,
@@ -76,7 +85,7 @@ impl Proposal {
 
     /// Whether the two are for the same signature.
     pub fn is_same(&self, other: &Self) -> bool {
-        let id = |it: &Self| (it.firm, it.root, it.terms_version, it.expires_at);
+        let id = |it: &Self| (it.firm, it.root, it.terms_version, it.expires_at, it.steps);
         id(self) == id(other)
     }
 

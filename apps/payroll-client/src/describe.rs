@@ -1,22 +1,20 @@
 //! A job in words and rows, for somebody who is about to approve it and did not make it.
 //!
-//! The steps that are signed are made from the same [`Job`], so nothing can be shown that is not signed.
+//! All of it follows from the [`Job`], which the signed steps are made from, and from [`Facts`] of the ledger.
 
 use alloy_primitives::Address;
 use alloy_sol_types::SolInterface;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use ts_rs::TS;
-use veilpay_payroll_rules::{Cents, Hex, Micros, Rate, sheet::Row};
+use veilpay_payroll_rules::{Cents, Hex, Micros, Rate, Review, Severity, sheet::Row};
 
 use crate::{
-    Amounts, Backing, Error, Items, Job, Pay, Payday, Withdrawal, abi::Contract::ContractCalls as Call,
+    Amounts, Backing, Error, Items, Job, Lines, NewTerms, Newcomer, Pay, PayPeriod, Payday, Withdrawal,
+    abi::{Contract::ContractCalls as Call, Rates},
 };
 
 const PAYEES: [&str; 6] =
     ["Federal tax", "State tax", "Social security", "Retirement", "Garnishment", "Other deductions"];
-
-/// Each with the name of its column.
-type Cells = Vec<(&'static str, String)>;
 
 /// All that a job does, at most.
 #[derive(Debug, Serialize, TS)]
@@ -24,27 +22,129 @@ pub struct Description {
     /// What it is, with its sums.
     pub words: String,
     /// What it does for each worker.
-    #[ts(as = "Vec<(Hex, Cells)>")]
-    pub rows: Vec<(Address, Cells)>,
+    pub rows: Vec<Effect>,
+}
+
+/// What a job does for one worker. Each figure and text has the name of its column.
+#[derive(Debug, Serialize, TS)]
+#[allow(missing_docs)]
+pub struct Effect {
+    #[ts(as = "Hex")]
+    pub worker: Address,
+    /// As the firm has it. It is empty for a worker who has none.
+    pub name: String,
+    pub amounts: Vec<(&'static str, Micros)>,
+    /// They are the employer's.
+    pub texts: Vec<(&'static str, String)>,
+}
+
+/// What a review marked "Check", in the words that the employer saw.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+#[allow(missing_docs)]
+pub struct Check {
+    pub message: String,
+    pub details: Vec<String>,
+}
+
+impl Check {
+    /// Those of a review.
+    pub fn all_in(review: &Review) -> Vec<Self> {
+        let doubts = review.findings.iter().filter(|it| it.severity() == Severity::Doubt);
+        doubts.map(|it| Self { message: it.to_string(), details: it.details() }).collect()
+    }
+}
+
+/// What the ledger says of the firm that a job is for.
+#[derive(Default)]
+pub struct Facts {
+    /// Those of regular pay.
+    pub rates: Rates,
+    /// One for each of [`Job::workers`], in that order.
+    pub workers: Vec<WorkerFacts>,
+    /// The payment that a reversal takes back.
+    pub reversed: Option<(PayPeriod, Lines)>,
+}
+
+/// What the ledger says of one worker. An amount that the job does not rest on is zero.
+#[derive(Clone, Default)]
+#[allow(missing_docs)]
+pub struct WorkerFacts {
+    /// It has had this pay, or is hired or dismissed already.
+    pub is_done: bool,
+    pub name: String,
+    pub salary: Cents,
+    pub limit: Cents,
+}
+
+impl WorkerFacts {
+    fn effect(&self, worker: Address) -> Effect {
+        Effect { worker, name: self.name.clone(), amounts: Vec::new(), texts: Vec::new() }
+    }
 }
 
 impl Job {
-    /// Fails for whatever it cannot put into words.
-    pub fn describe(&self) -> Result<Description, Error> {
-        let only = |workers: &[Address]| workers.iter().map(|&it| (it, Cells::new())).collect();
-        let rows = match self {
-            Self::Hire { rows, .. } => table(rows, |it| {
-                terms(Some(&it.name).filter(|it| !it.is_empty()), Some(it.terms.salary), it.terms.limit)
-            }),
-            Self::SetTerms(rows) => table(rows, |it| terms(it.name.as_ref(), it.salary, it.limit)),
-            Self::Pay(payday) => table(&payday.rows, payment),
-            Self::Dismiss(workers) | Self::GrantTaxes { workers, .. } => only(workers),
-            _ => Vec::new(),
-        };
-        Ok(Description { words: self.in_words()?, rows })
+    /// Those whom it names.
+    pub fn workers(&self) -> Vec<Address> {
+        match self {
+            Self::GrantTaxes { workers, .. } => workers.clone(),
+            Self::Call(data) => match Call::abi_decode(data) {
+                Ok(Call::closeDebt(it)) => vec![it.account],
+                _ => Vec::new(),
+            },
+            _ => self.clone().addressees_mut().into_iter().map(|it| *it).collect(),
+        }
     }
 
-    fn in_words(&self) -> Result<String, Error> {
+    /// The workers whose pay or terms it changes.
+    pub(crate) fn addressees_mut(&mut self) -> Vec<&mut Address> {
+        fn of<T>(rows: &mut [Row<T>]) -> Vec<&mut Address> {
+            rows.iter_mut().map(|row| &mut row.worker).collect()
+        }
+        match self {
+            Self::Hire { rows, .. } => of(rows),
+            Self::SetTerms(rows) => of(rows),
+            Self::Pay(payday) => of(&mut payday.rows),
+            Self::Dismiss(workers) => workers.iter_mut().collect(),
+            Self::Reverse { worker, .. } => vec![worker],
+            _ => Vec::new(),
+        }
+    }
+
+    /// Fails for whatever it cannot put into words.
+    pub fn describe(&self, facts: &Facts) -> Result<Description, Error> {
+        let named = self.workers();
+        if named.len() != facts.workers.len() {
+            return Err(Error::Indescribable);
+        }
+        match self {
+            Self::Hire { rows, takes_back } => Ok(of_hires(rows, *takes_back, &facts.workers)),
+            Self::SetTerms(rows) => Ok(of_terms(rows, &facts.workers)),
+            Self::Pay(payday) => Ok(of_payday(payday, &facts.workers)),
+            Self::Reverse { worker, payment, note } => {
+                let (period, Lines { gross, reimbursement, .. }) =
+                    facts.reversed.ok_or(Error::Indescribable)?;
+                let (total, run) = (Micros(gross.0 + reimbursement.0), payment.run);
+                let row = Effect {
+                    amounts: [("gross", gross)]
+                        .into_iter()
+                        .chain(unless_zero("reimbursement", reimbursement))
+                        .collect(),
+                    texts: of_note(note),
+                    ..facts.workers[0].effect(*worker)
+                };
+                let words = format!("Take back {total} from 1 worker: its pay for {period}, in run {run}.");
+                Ok(Description { words, rows: vec![row] })
+            }
+            _ => {
+                let left = named.into_iter().zip(&facts.workers).filter(|(_, it)| !it.is_done);
+                let rows = Vec::from_iter(left.map(|(worker, it)| it.effect(worker)));
+                Ok(Description { words: self.in_words(rows.len(), &facts.rates)?, rows })
+            }
+        }
+    }
+
+    /// For a job that has no amount for each of its `count` workers.
+    fn in_words(&self, count: usize, rates: &Rates) -> Result<String, Error> {
         Ok(match self {
             Self::Name(name) => format!("Rename the firm to {name:?}."),
             Self::Deposit { cents, reference, is_whole } => {
@@ -72,18 +172,7 @@ impl Job {
                  advance, only stop all credit instead. {}",
                 of_payees(payees)
             ),
-            Self::Hire { rows, takes_back } => format!(
-                "Hire {}, for {} each period.{}",
-                workers(rows.len()),
-                sum(rows.iter().map(|row| row.value.terms.salary)),
-                if *takes_back { " Any of them who were dismissed are taken back." } else { "" }
-            ),
-            Self::SetTerms(rows) => format!("Change the terms of {}.", workers(rows.len())),
-            Self::Dismiss(leavers) => format!("Dismiss {}.", workers(leavers.len())),
-            Self::Pay(payday) => of_payday(payday),
-            Self::Reverse { worker, payment, note } => {
-                format!("Take back the pay of {worker} in run {}: {note:?}.", payment.run)
-            }
+            Self::Dismiss(_) => format!("Dismiss {}.", workers(count)),
             Self::GrantAuditor { auditor, runs } => {
                 format!(
                     "Let {auditor} read the totals of run {}.",
@@ -93,8 +182,8 @@ impl Job {
             Self::GrantEarlierRun { auditor, run } => {
                 format!("Let {auditor} read the totals of run {run}, from before the firm moved.")
             }
-            Self::GrantTaxes { authority, year, workers: some } => {
-                format!("Let {authority} read the taxes of {} for {year}.", workers(some.len()))
+            Self::GrantTaxes { authority, year, .. } => {
+                format!("Let {authority} read the taxes of {} for {year}.", workers(count))
             }
             Self::Officers { employer, approver, reader, .. } => format!(
                 "From now on, {employer} is the employer, and {}. The key {reader} reads all figures. A new employer or reader \
@@ -103,42 +192,114 @@ impl Job {
                     "{it} is the second approver"
                 ))
             ),
-            Self::Call(data) => of_call(Call::abi_decode_validate(data).map_err(|_| Error::Indescribable)?)?,
+            Self::Call(data) => {
+                of_call(Call::abi_decode_validate(data).map_err(|_| Error::Indescribable)?, rates)?
+            }
+            Self::Hire { .. } | Self::SetTerms(_) | Self::Pay(_) | Self::Reverse { .. } => {
+                return Err(Error::Indescribable);
+            }
         })
     }
 }
 
-fn of_call(call: Call) -> Result<String, Error> {
+fn of_call(call: Call, rates: &Rates) -> Result<String, Error> {
+    let percents = |it: &Rates| [it.federal, it.state, it.social, it.retirement].map(Rate);
     Ok(match call {
         Call::setRates(it) => {
-            let [federal, state, social, retirement] =
-                [it.next.federal, it.next.state, it.next.social, it.next.retirement].map(Rate);
+            let ([federal, state, social, retirement], [a, b, c, d]) = (percents(&it.next), percents(rates));
             format!(
-                "Withhold {federal}% federal tax, {state}% state tax, {social}% social security and {retirement}% for retirement."
+                "Withhold {federal}% federal tax, {state}% state tax, {social}% social security and {retirement}% for \
+                 retirement. Until now these are {a}%, {b}%, {c}% and {d}%."
             )
         }
-        Call::startYear(it) => format!("Start tax year {}.", it.next),
+        Call::setSponsor(it) => format!("Have the quota of {} pay for the firm's work.", it.sponsor),
+        Call::startYear(it) => format!("Start tax year {}. There is no way back.", it.next),
         Call::closeDebt(it) => format!("Close the debt of {}.", it.account),
         Call::setPayees(it) => of_payees(&it.next),
         _ => return Err(Error::Indescribable),
     })
 }
 
-fn of_payday(Payday { period, rows, label, is_held }: &Payday) -> String {
-    let (mut bonuses, mut lines) = (Vec::new(), Vec::new());
-    for row in rows {
-        match row.value.amounts {
-            Amounts::Bonus(bonus) => bonuses.push(bonus),
-            Amounts::Items(items) => lines.extend(lines_of(items).map(|(_, cents)| cents)),
+fn of_hires(file: &[Row<Newcomer>], takes_back: bool, facts: &[WorkerFacts]) -> Description {
+    let (mut rows, mut salaries) = (Vec::new(), Vec::new());
+    for (Row { worker, value: Newcomer { name, terms }, .. }, now) in file.iter().zip(facts) {
+        let mut row = Effect { name: name.clone(), ..now.effect(*worker) };
+        if !now.is_done {
+            salaries.push(terms.salary);
+            row.amounts.push(("salary", terms.salary.into()));
+            row.amounts.extend(terms.limit.map(|it| ("limit", it.into())));
+            row.texts
+                .extend((!now.name.is_empty() && now.name != *name).then(|| ("old name", now.name.clone())));
+        } else if now.name.is_empty() && !name.is_empty() {
+            row.texts.push(("new name", std::mem::take(&mut row.name)));
+        } else {
+            continue;
         }
+        rows.push(row);
     }
-    let mut words = format!("Pay {} for {period}.", workers(rows.len()));
+    let mut words = format!("Hire {}, for {} each period.", workers(salaries.len()), sum(salaries.clone()));
+    if salaries.len() < file.len() {
+        words += &format!(" The file has {} more, hired before.", file.len() - salaries.len());
+    }
+    if takes_back {
+        words += " Any of them who were dismissed are taken back.";
+    }
+    Description { words, rows }
+}
+
+/// A salary or a limit of zero is shown too, since it is a change.
+fn of_terms(file: &[Row<NewTerms>], facts: &[WorkerFacts]) -> Description {
+    let change = |old, now: Cents, column, next: Option<Cents>| {
+        next.into_iter().flat_map(move |next| [(old, now.into()), (column, next.into())])
+    };
+    let rows = file.iter().zip(facts).map(|(Row { worker, value, .. }, now)| Effect {
+        amounts: change("old salary", now.salary, "salary", value.salary)
+            .chain(change("old limit", now.limit, "limit", value.limit))
+            .collect(),
+        texts: Vec::from_iter(value.name.clone().map(|it| ("new name", it))),
+        ..now.effect(*worker)
+    });
+    let salaries = file.iter().zip(facts).filter_map(|(row, now)| Some((now.salary, row.value.salary?)));
+    let (before, after): (Vec<_>, Vec<_>) = salaries.unzip();
+    let mut words = format!("Change the terms of {}.", workers(file.len()));
+    if !after.is_empty() {
+        words +=
+            &format!(" The salaries that it sets go from {} to {} each period.", sum(before), sum(after));
+    }
+    Description { words, rows: rows.collect() }
+}
+
+fn of_payday(Payday { period, rows: file, label, is_held }: &Payday, facts: &[WorkerFacts]) -> Description {
+    let (mut rows, mut salaries, mut bonuses, mut itemised) =
+        (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+    for (Row { worker, value: Pay { amounts, note }, .. }, now) in file.iter().zip(facts) {
+        if now.is_done {
+            continue;
+        }
+        let amounts = match *amounts {
+            Amounts::Bonus(bonus) => {
+                let salary = if period.off_cycle.is_some() { Cents(0) } else { now.salary };
+                salaries.push(salary);
+                bonuses.push(bonus);
+                vec![("gross", sum([salary, bonus])), ("salary", salary.into()), ("bonus", bonus.into())]
+            }
+            Amounts::Items(items) => {
+                itemised.extend(lines_of(items).map(|(_, cents)| cents));
+                of_items(items)
+            }
+        };
+        rows.push(Effect { amounts, texts: of_note(note), ..now.effect(*worker) });
+    }
+    let total = sum([&salaries, &bonuses, &itemised].into_iter().flatten().copied());
+    let mut words = format!("Pay {total} to {} for {period}.", workers(rows.len()));
     if !bonuses.is_empty() {
-        let salaries = if period.off_cycle.is_some() { "with no salary" } else { "beside any salaries" };
-        words += &format!(" Bonuses are {}, {salaries}.", sum(bonuses));
+        words += &format!(" Salaries are {}, and bonuses {}.", sum(salaries), sum(bonuses));
     }
-    if !lines.is_empty() {
-        words += &format!(" Itemised pay takes {} from the treasury.", sum(lines));
+    if !itemised.is_empty() {
+        words += &format!(" Itemised pay takes {} from the treasury.", sum(itemised));
+    }
+    if rows.len() < file.len() {
+        words += &format!(" The file has {} more, paid before.", file.len() - rows.len());
     }
     if *label != 0 {
         words += &format!(" The run gets the number {label}.");
@@ -146,7 +307,7 @@ fn of_payday(Payday { period, rows, label, is_held }: &Payday) -> String {
     if !is_held {
         words += " It is not held, so it can be paid for good without a release.";
     }
-    words
+    Description { words, rows }
 }
 
 fn of_payees(payees: &[Address; 6]) -> String {
@@ -154,30 +315,19 @@ fn of_payees(payees: &[Address; 6]) -> String {
     format!("Pay what is withheld like this.{}", String::from_iter(each))
 }
 
-fn table<T>(rows: &[Row<T>], cells: impl Fn(&T) -> Cells) -> Vec<(Address, Cells)> {
-    rows.iter().map(|row| (row.worker, cells(&row.value))).collect()
+fn of_items(items: Items) -> Vec<(&'static str, Micros)> {
+    let [(net, cents), others @ ..] = lines_of(items);
+    let others = others.into_iter().flat_map(|(column, cents)| unless_zero(column, cents.into()));
+    let bonus = unless_zero("bonus", Micros::from_cents(items.bonus_cents.into()));
+    [("gross", items.gross().into()), (net, cents.into())].into_iter().chain(others).chain(bonus).collect()
 }
 
-/// A salary or a limit of zero is shown too, since it is a change.
-fn terms(name: Option<&String>, salary: Option<Cents>, limit: Option<Cents>) -> Cells {
-    let cells = [("name", name.cloned()), ("salary", salary.map(plain)), ("limit", limit.map(plain))];
-    cells.into_iter().filter_map(|(column, cell)| Some((column, cell?))).collect()
+fn unless_zero(column: &'static str, amount: Micros) -> Option<(&'static str, Micros)> {
+    (amount.0 != 0).then_some((column, amount))
 }
 
-fn payment(Pay { amounts, note }: &Pay) -> Cells {
-    let mut cells = match *amounts {
-        Amounts::Bonus(bonus) => vec![("bonus", plain(bonus))],
-        Amounts::Items(items) => {
-            let lines = lines_of(items).map(|(column, cents)| (column, Micros::from(cents)));
-            let lines = lines.into_iter().chain([("bonus", Micros::from_cents(items.bonus_cents.into()))]);
-            lines
-                .filter(|&(column, it)| it.0 != 0 || column == "net")
-                .map(|(column, it)| (column, plain(it)))
-                .collect()
-        }
-    };
-    cells.extend((!note.is_empty()).then(|| ("note", note.clone())));
-    cells
+fn of_note(note: &str) -> Vec<(&'static str, String)> {
+    Vec::from_iter((!note.is_empty()).then(|| ("note", note.into())))
 }
 
 /// Together they are what it takes from the treasury.
@@ -210,11 +360,6 @@ fn sum(amounts: impl IntoIterator<Item = Cents>) -> Micros {
     Micros(amounts.into_iter().map(|it| Micros::from(it).0).sum())
 }
 
-/// As a file has it.
-fn plain(amount: impl Into<Micros>) -> String {
-    amount.into().to_string().replace(['$', ','], "")
-}
-
 fn under(reference: &str) -> String {
     if reference.is_empty() { String::new() } else { format!(", with the reference {reference:?}") }
 }
@@ -231,7 +376,15 @@ mod tests {
     use crate::abi::Contract;
 
     fn describe(job: serde_json::Value) -> Description {
-        from_value::<Job>(job).unwrap().describe().unwrap()
+        let worker = WorkerFacts { salary: Cents(500_000), ..WorkerFacts::default() };
+        from_value::<Job>(job)
+            .unwrap()
+            .describe(&Facts { workers: vec![worker], ..Facts::default() })
+            .unwrap()
+    }
+
+    fn dollars<const N: usize>(amounts: [(&str, u64); N]) -> [(&str, Micros); N] {
+        amounts.map(|(column, dollars)| (column, Cents(dollars * 100).into()))
     }
 
     #[test]
@@ -242,7 +395,7 @@ mod tests {
         let shown =
             describe(json!({ "pay": { "period": period, "label": 0, "is_held": true, "rows": [row] } }));
         assert!(shown.words.ends_with("Itemised pay takes $2,500.00 from the treasury."), "{shown:?}");
-        assert_eq!(shown.rows[0].1, [("net", "2500.00".into()), ("bonus", "25.00".into())]);
+        assert_eq!(shown.rows[0].amounts, dollars([("gross", 2500), ("net", 2500), ("bonus", 25)]));
     }
 
     #[test]
@@ -250,7 +403,7 @@ mod tests {
         let shown = describe(
             json!({ "set_terms": [{ "line": 2, "worker": Address::ZERO, "value": { "salary": "0" } }] }),
         );
-        assert_eq!(shown.rows[0].1, [("salary", "0.00".into())]);
+        assert_eq!(shown.rows[0].amounts, dollars([("old salary", 5000), ("salary", 0)]));
     }
 
     #[test]
@@ -258,12 +411,12 @@ mod tests {
         let shown = describe(
             json!({ "set_terms": [{ "line": 2, "worker": Address::ZERO, "value": ["9000", null, null] }] }),
         );
-        assert_eq!(shown.rows[0].1, [("salary", "9000.00".into())]);
+        assert_eq!(shown.rows[0].amounts, dollars([("old salary", 5000), ("salary", 9000)]));
     }
 
     #[test]
     fn a_bare_call_that_has_no_words_is_refused() {
         let job = Job::call(Contract::dismissCall { accounts: vec![Address::ZERO] });
-        assert!(matches!(job.describe(), Err(Error::Indescribable)));
+        assert!(matches!(job.describe(&Facts::default()), Err(Error::Indescribable)));
     }
 }

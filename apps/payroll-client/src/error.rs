@@ -83,6 +83,17 @@ pub enum Error {
     ProposalTooLong,
     #[error("that proposal asks for something that cannot be put into words, so nobody should approve it")]
     Indescribable,
+    #[error("that file is not a request that this program has saved")]
+    NoOrder,
+    #[error(
+        "the employer has not let you read the figures that this request rests on, so they cannot be checked. Ask for a \
+         new request"
+    )]
+    FiguresNotShared,
+    #[error("it is too late to cancel that request: it has been carried out, and stands")]
+    TooLateToCancel,
+    #[error("the rates add up to more than 100%")]
+    RatesAboveWhole,
     #[error("{0} has no key, so it could never spend or act")]
     DeadEnd(Address),
     #[error("that is the address that you use now. Name one with another key")]

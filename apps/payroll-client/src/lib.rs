@@ -25,6 +25,7 @@ mod lineage;
 mod log_search;
 mod message;
 mod moving;
+mod order;
 mod outsider;
 mod overtaken;
 mod progress;
@@ -40,9 +41,12 @@ mod worker;
 pub use approval::{Approval, Prepared, Proposal, Step};
 pub use cover::Claim;
 pub use dead_ends::is_keyless;
-pub use describe::Description;
+pub use describe::{Check, Description, Effect, Facts, WorkerFacts};
 pub use due::{Due, DueRun, Waiting};
-pub use employer::{Employer, Lack, Paid, ProposalFile, Sent, StaffMember, Submitted, Work, YearLine};
+pub use employer::{
+    Cancellation, Contents, Cost, Employer, Examined, Lack, Paid, ProposalFile, ProposalState,
+    ProposalStatus, Sent, StaffMember, Submitted, Work, YearLine,
+};
 pub use error::Error;
 pub use firm::{Backing, Firm, Founding};
 pub use funds::Funds;
@@ -51,6 +55,7 @@ pub use host::{Host, HostError, Opened, Opening, Plaintext, TxLog};
 pub use job::{Job, PayPeriod, Payday, PaymentId, Withdrawal};
 pub use message::{Message, Network, earlier_reader_secrets, reader_secret};
 pub use moving::{Intent, Move, OldBonuses, OldFirm, Predecessor, Stage, check_cutoff};
+pub use order::{Order, Percents};
 pub use progress::Progress;
 pub use secret::Names;
 pub use statement::{Lines, Payslip, RegisterLine, Taxes, Totals};

@@ -2,14 +2,14 @@
 
 use alloy_primitives::{Address, Bytes};
 use serde::{Deserialize, Serialize};
-use serde_json::{from_str, json};
+use serde_json::from_str;
 use ts_rs::TS;
 use veilpay_payroll_client::{
-    Backing, Description, Due, Employer, Firm, Founding, Funds, Host, Job, PayPeriod, Proposal, ProposalFile,
-    RegisterLine, StaffMember, Submitted, Totals, Waiting, YearLine,
-    abi::{Contract, Rates},
+    Backing, Cancellation, Check, Cost, Due, Employer, Error, Examined, Firm, Founding, Funds, Host, Order,
+    PayPeriod, Percents, ProposalFile, ProposalStatus, RegisterLine, StaffMember, Submitted, Totals, Waiting,
+    YearLine,
 };
-use veilpay_payroll_rules::{Cents, Hex, Micros, Rate};
+use veilpay_payroll_rules::{Cents, Hex, Micros};
 use wasm_bindgen::prelude::*;
 
 use crate::{Json, host::Page, json};
@@ -26,11 +26,14 @@ pub(crate) enum Request {
     Treasury(()),
     Totals(u32),
     Register(PayPeriod),
+    Reversed(PayPeriod),
     Years(u16),
     Outsiders(()),
+    Cost(Due),
     Release(Due),
     ShowWithdrawal(()),
     CallOff(Waiting),
+    Status(ProposalFile),
     Cancel(ProposalFile),
     DepositReference(Cents, String),
     TakeDeposits(()),
@@ -47,8 +50,8 @@ pub(crate) enum Request {
     },
     Revoke(#[ts(as = "Hex")] Address),
     /// Does it, or gives its proposal if the firm has a second approver. With the version of the terms that its
-    /// review showed, it does so only under those.
-    Apply(Order, Option<u64>),
+    /// review showed, it does so only under those. That review's Checks go to the approver.
+    Apply(Order, Option<u64>, Vec<Check>),
     /// Opens the text of a request with this key, or with the firm's reader, and says what it does.
     Describe(String, #[ts(as = "Option<Hex>")] Option<Address>),
     Countersign(ProposalFile, #[ts(as = "Hex")] Address),
@@ -72,12 +75,15 @@ pub(crate) enum Answer {
     Treasury(Funds),
     Totals(Totals),
     Register(Vec<RegisterLine>),
+    Reversed(Vec<RegisterLine>),
     Years(Vec<YearLine>),
     Outsiders(#[ts(as = "Vec<Hex>")] Vec<Address>),
+    Cost(Cost),
     Release(()),
     ShowWithdrawal(()),
     CallOff(()),
-    Cancel(()),
+    Status(ProposalStatus),
+    Cancel(Cancellation),
     /// With the colleagues who may have used it.
     DepositReference(#[ts(as = "(String, Vec<Hex>)")] (String, Vec<Address>)),
     /// Whether there were any.
@@ -87,7 +93,7 @@ pub(crate) enum Answer {
     /// Whether the outsider held anything.
     Revoke(bool),
     Apply(Applied),
-    Describe(Described),
+    Describe(Box<Described>),
     Countersign(ProposalFile),
     Finish(Applied),
     Consent(#[ts(as = "Hex")] Bytes),
@@ -102,60 +108,9 @@ pub(crate) struct Applied {
 
 #[derive(Serialize, TS)]
 pub(crate) struct Described {
-    order: Order,
     proposal: ProposalFile,
-    description: Description,
-}
-
-/// A job, or what a second approver could not read in one: its bare calls.
-#[derive(Clone, Serialize, Deserialize, TS)]
-#[serde(rename_all = "snake_case")]
-pub(crate) enum Order {
-    Rates(Percents),
-    Year(u16),
-    CloseDebt(#[ts(as = "Hex")] Address),
-    Payees(#[ts(as = "Vec<Hex>")] [Address; 6]),
-    Job(Job),
-}
-
-#[derive(Clone, Serialize, Deserialize, TS)]
-#[ts(type = "string[]")]
-pub(crate) struct Percents([String; 4]);
-
-impl Percents {
-    fn rates(self) -> Result<Rates, JsError> {
-        let [federal, state, social, retirement] = self.0.map(|it| it.parse().map(|Rate(points)| points));
-        Ok(Rates { federal: federal?, state: state?, social: social?, retirement: retirement? })
-    }
-}
-
-impl Order {
-    fn job(self) -> Result<Job, JsError> {
-        Ok(match self {
-            Self::Rates(percents) => Job::call(Contract::setRatesCall { next: percents.rates()? }),
-            Self::Year(next) => Job::call(Contract::startYearCall { next }),
-            Self::CloseDebt(account) => Job::call(Contract::closeDebtCall { account }),
-            Self::Payees(next) => Job::call(Contract::setPayeesCall { next }),
-            Self::Job(job) => job,
-        })
-    }
-}
-
-/// Opens the file that carries an order to a second approver and back.
-async fn open(
-    employer: &Employer<Page>,
-    file: &ProposalFile,
-    key: Option<Address>,
-) -> Result<(Proposal, Order), JsError> {
-    let (proposal, written) = employer.open_proposal(file, key).await?;
-    match Order::deserialize(&written) {
-        Ok(order) if json!(order) == written => Ok((proposal, order)),
-        _ => Err(no_request()),
-    }
-}
-
-fn no_request() -> JsError {
-    JsError::new("that file is not a request that this page has saved")
+    #[serde(flatten)]
+    examined: Examined,
 }
 
 /// Answers one request of an officer, or of somebody who is to become one.
@@ -174,12 +129,15 @@ pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
         Request::Treasury(()) => Answer::Treasury(employer.funds().await?),
         Request::Totals(run) => Answer::Totals(employer.totals(run).await?),
         Request::Register(period) => Answer::Register(employer.register(&period).await?),
+        Request::Reversed(period) => Answer::Reversed(employer.reversed_payments(&period).await?),
         Request::Years(year) => Answer::Years(employer.years(year, &Default::default()).await?),
         Request::Outsiders(()) => Answer::Outsiders(employer.outsiders().await?),
+        Request::Cost(seen) => Answer::Cost(employer.cost_of(&seen).await?),
         Request::Release(seen) => employer.release(&seen).await.map(Answer::Release)?,
         Request::ShowWithdrawal(()) => employer.show_withdrawal().await.map(Answer::ShowWithdrawal)?,
         Request::CallOff(seen) => employer.call_off(seen).await.map(Answer::CallOff)?,
-        Request::Cancel(file) => employer.cancel(&file.outline()).await.map(Answer::Cancel)?,
+        Request::Status(file) => Answer::Status(employer.status_of(&file).await?),
+        Request::Cancel(file) => Answer::Cancel(employer.cancel_file(&file).await?),
         Request::DepositReference(cents, reference) => {
             employer.deposit_reference(cents, &reference).await.map(Answer::DepositReference)?
         }
@@ -194,32 +152,27 @@ pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
         }
         Request::TakeOver { reader } => employer.take_over(reader).await.map(Answer::TakeOver)?,
         Request::Revoke(outsider) => Answer::Revoke(employer.revoke(outsider).await?),
-        Request::Apply(order, reviewed) => {
+        Request::Apply(order, reviewed, checks) => {
             match employer.submit(&order.clone().job()?, None, reviewed, report).await? {
                 Submitted::Sent(sent) => Answer::Apply(Applied { steps: sent.steps, proposal: None }),
                 Submitted::Proposed(it) => {
-                    let file = employer.seal_proposal(&it.proposal, &json!(order)).await?;
+                    let file = employer.propose(&order, &it, checks).await?;
                     Answer::Apply(Applied { steps: it.steps(), proposal: Some(file) })
                 }
             }
         }
         Request::Describe(text, key) => {
-            let file = from_str(&text).map_err(|_| no_request())?;
-            let (_, order) = open(&employer, &file, key).await?;
-            Answer::Describe(Described {
-                description: order.clone().job()?.describe()?,
-                order,
-                proposal: file,
-            })
+            let proposal = from_str(&text).map_err(|_| Error::NoOrder)?;
+            Answer::Describe(Described { examined: employer.examine(&proposal, key).await?, proposal }.into())
         }
         Request::Countersign(mut file, key) => {
-            let (mut proposal, order) = open(&employer, &file, Some(key)).await?;
+            let (mut proposal, order) = employer.open_order(&file, Some(key)).await?;
             employer.countersign(&order.job()?, &mut proposal).await?;
             file.countersignature = proposal.countersignature;
             Answer::Countersign(file)
         }
         Request::Finish(file) => {
-            let (proposal, order) = open(&employer, &file, None).await?;
+            let (proposal, order) = employer.open_order(&file, None).await?;
             let sent = employer.finish(&order.job()?, proposal, report).await?;
             Answer::Finish(Applied { steps: sent.steps, proposal: None })
         }

@@ -24,9 +24,23 @@ token: Hex,
 payees: Array<Hex>, };
 
 /**
+ * What cancelling a proposal has brought about.
+ */
+export type Cancellation = {
+/**
+ * Some of what it did is not undone, or may not be.
+ */
+leaves_some: boolean, words: string, };
+
+/**
  * What goes in: a salary, bonus, limit, draw or deposit. Written in dollars, as `1234.50`.
  */
 export type Cents = string;
+
+/**
+ * What a review marked "Check", in the words that the employer saw.
+ */
+export type Check = { message: string, details: Array<string>, };
 
 /**
  * What the firm is to remember if the job is sent.
@@ -51,6 +65,36 @@ dates: Period | null,
 has_begun: boolean, };
 
 /**
+ * What a proposal does.
+ */
+export type Contents = { order: Order,
+/**
+ * Checked against its steps and the ledger.
+ */
+description: Description,
+/**
+ * Only the employer's word: it may have left some out.
+ */
+checks: Array<Check>, };
+
+/**
+ * What a release would pay out.
+ */
+export type Cost = {
+/**
+ * The gross pay and reimbursements of each run that is due.
+ */
+runs: Array<Micros>,
+/**
+ * `None` if there is none, or if its amount was shown to nobody.
+ */
+withdrawal: Micros | null,
+/**
+ * `None` if a part is unknown.
+ */
+total: Micros | null, };
+
+/**
  * What a firm's periods say of a day after which another firm is to pay.
  */
 export type Cutoff = {
@@ -63,7 +107,11 @@ last_known_day: string | null,
  */
 doubts: Array<string>, };
 
-export type Described = { order: Order, proposal: ProposalFile, description: Description, };
+export type Described = { proposal: ProposalFile, status: ProposalStatus,
+/**
+ * Only while it can be sent.
+ */
+contents: Contents | null, };
 
 /**
  * All that a job does, at most.
@@ -76,7 +124,7 @@ words: string,
 /**
  * What it does for each worker.
  */
-rows: Array<[Hex, Array<[string, string]>]>, };
+rows: Array<Effect>, };
 
 /**
  * As one block has it.
@@ -126,11 +174,24 @@ is_of_this_year: boolean,
 paid: Array<Hex>, };
 
 /**
+ * What a job does for one worker. Each figure and text has the name of its column.
+ */
+export type Effect = { worker: Hex,
+/**
+ * As the firm has it. It is empty for a worker who has none.
+ */
+name: string, amounts: Array<[string, Micros]>,
+/**
+ * They are the employer's.
+ */
+texts: Array<[string, string]>, };
+
+/**
  * Each has the name of its request.
  */
-export type EmployerAnswer = { "name": string } | { "staff": Array<StaffMember> } | { "present_staff": Array<[StaffMember, [Cents, Cents | null]]> } | { "terms": Array<[Cents, Cents | null]> } | { "debt": Micros | null } | { "treasury": Funds } | { "totals": Totals } | { "register": Array<RegisterLine> } | { "years": Array<YearLine> } | { "outsiders": Array<Hex> } | { "release": null } | { "show_withdrawal": null } | { "call_off": null } | { "cancel": null } | { "deposit_reference": [string, Array<Hex>] } | { "take_deposits": boolean } | { "secure_purse": null } | { "revoke": boolean } | { "apply": Applied } | { "describe": Described } | { "countersign": ProposalFile } | { "finish": Applied } | { "consent": Hex };
+export type EmployerAnswer = { "name": string } | { "staff": Array<StaffMember> } | { "present_staff": Array<[StaffMember, [Cents, Cents | null]]> } | { "terms": Array<[Cents, Cents | null]> } | { "debt": Micros | null } | { "treasury": Funds } | { "totals": Totals } | { "register": Array<RegisterLine> } | { "reversed": Array<RegisterLine> } | { "years": Array<YearLine> } | { "outsiders": Array<Hex> } | { "cost": Cost } | { "release": null } | { "show_withdrawal": null } | { "call_off": null } | { "status": ProposalStatus } | { "cancel": Cancellation } | { "deposit_reference": [string, Array<Hex>] } | { "take_deposits": boolean } | { "secure_purse": null } | { "revoke": boolean } | { "apply": Applied } | { "describe": Described } | { "countersign": ProposalFile } | { "finish": Applied } | { "consent": Hex };
 
-export type EmployerRequest = { "name": null } | { "staff": null } | { "present_staff": null } | { "terms": Array<Hex> } | { "debt": Hex } | { "treasury": null } | { "totals": number } | { "register": PayPeriod } | { "years": number } | { "outsiders": null } | { "release": Due } | { "show_withdrawal": null } | { "call_off": Waiting } | { "cancel": ProposalFile } | { "deposit_reference": [Cents, string] } | { "take_deposits": null } | { "secure_purse": null } | { "revoke": Hex } | { "apply": [Order, number | null] } | { "describe": [string, Hex | null] } | { "countersign": [ProposalFile, Hex] } | { "finish": ProposalFile } | { "consent": [Hex, Hex | null, Hex] };
+export type EmployerRequest = { "name": null } | { "staff": null } | { "present_staff": null } | { "terms": Array<Hex> } | { "debt": Hex } | { "treasury": null } | { "totals": number } | { "register": PayPeriod } | { "reversed": PayPeriod } | { "years": number } | { "outsiders": null } | { "cost": Due } | { "release": Due } | { "show_withdrawal": null } | { "call_off": Waiting } | { "status": ProposalFile } | { "cancel": ProposalFile } | { "deposit_reference": [Cents, string] } | { "take_deposits": null } | { "secure_purse": null } | { "revoke": Hex } | { "apply": [Order, number | null, Array<Check>] } | { "describe": [string, Hex | null] } | { "countersign": [ProposalFile, Hex] } | { "finish": ProposalFile } | { "consent": [Hex, Hex | null, Hex] };
 
 /**
  * What a column may hold.
@@ -352,7 +413,7 @@ name: string,
 terms: Terms, };
 
 /**
- * A job, or what a second approver could not read in one: its bare calls.
+ * A job, or one of its bare calls as a person gives it.
  */
 export type Order = { "rates": Percents } | { "year": number } | { "close_debt": Hex } | { "payees": Array<Hex> } | { "job": Job };
 
@@ -490,6 +551,9 @@ lacks_pay_before_move: boolean,
  */
 note: string, };
 
+/**
+ * Federal tax, state tax, social security and retirement, as they were typed.
+ */
 export type Percents = string[];
 
 /**
@@ -553,11 +617,33 @@ reason: string, };
 /**
  * A [`Proposal`], as anyone may see it.
  */
-export type ProposalFile = { firm: Hex, root: Hex, terms_version: number, expires_at: number,
+export type ProposalFile = { firm: Hex, root: Hex, terms_version: number, expires_at: number, steps: number,
 /**
  * The second approver's. It is empty until then.
  */
 countersignature: Hex, continues?: Array<number>, sealed: Hex, };
+
+/**
+ * Only an open proposal, or one that has begun, can be sent.
+ */
+export type ProposalState = "open" | "begun" | "sent" | "cancelled" | "expired" | "overtaken";
+
+/**
+ * A proposal's state, as of the newest final block.
+ */
+export type ProposalStatus = {
+/**
+ * The hash that the officers sign.
+ */
+id: Hex, state: ProposalState,
+/**
+ * Any of its steps was taken.
+ */
+was_sent: boolean,
+/**
+ * All were.
+ */
+is_whole: boolean, words: string, };
 
 /**
  * Each has the name of its request.

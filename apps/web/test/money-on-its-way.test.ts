@@ -66,7 +66,7 @@ test('a question that was left open releases nothing that it did not name', asyn
   const asked = page.waitForEvent('dialog')
   const pressed = press(page, 'Release what is due')
   const question = await asked
-  expect(question.message()).toContain('1 payment for 2027-01-01')
+  expect(question.message()).toMatch(/^Release \$4,000\.00\?.*1 payment for 2027-01-01/s)
   await run('pay ann.csv --period 2027-02 --hold --yes')
   await question.accept()
   await pressed
@@ -95,8 +95,11 @@ test('an approved withdrawal is not called done while it waits, and its approver
     return act(at, SECOND, button)
   }
   expect(await drop(page, 'Approve and send')).toContain('not paid yet')
-  expect(await drop(second, 'Cancel this request')).toContain('called off')
-  expect(await drop(page, 'Approve and send')).toContain('was cancelled')
+  expect(await drop(second, 'Stop what is not paid out yet')).toContain('called off')
+  await see(card(page, SECOND), 'has since been paid out, or called off')
+  await upload(card(page, SECOND), 'approved.json', approved)
+  await see(page, 'was cancelled afterwards')
+  expect(await page.getByRole('button', { name: 'Approve and send' }).count()).toBe(0)
   expect((await run('treasury')).treasury).toBe('45000.00')
 
   await upload(

@@ -169,11 +169,16 @@ test('with a second approver, only what that approver was shown can be sent', as
     'request.json',
     await edited(approver, request, '777.77', '7.77'),
   )
-  await see(second, 'Bonuses are $7.77')
-  expect(await act(second, SECOND, 'Check and approve')).toContain('not for this file')
+  await see(second, 'does not do what it says')
+  expect(await second.getByText('7.77').count()).toBe(0)
   const approved = await countersign(second, request)
-  await finish(page, await edited(approver, approved, '777.77', '7.77'))
-  expect(await outcomeOf(card(page, SECOND))).toContain('not for this file')
+  await upload(
+    card(page, SECOND),
+    'approved.json',
+    await edited(approver, approved, '777.77', '7.77'),
+  )
+  await see(page, 'does not do what it says')
+  expect(await page.getByRole('button', { name: 'Approve and send' }).count()).toBe(0)
   await finish(page, approved)
   expect(await outcomeOf(card(page, SECOND))).toContain('It is done')
   await see(card(page, 'Totals'), '$7,777.77')

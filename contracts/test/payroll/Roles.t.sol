@@ -79,7 +79,9 @@ contract FirmRolesTest is BackedOffice {
     }
 
     function test_anyInsiderTakesDepositsAndShowsTheReaderWhatItMayRead() public {
-        bytes[7] memory calls = [
+        bytes[9] memory calls = [
+            abi.encodeCall(Reissues.shareTerms, (new address[](0), true, OUTSIDER)),
+            abi.encodeCall(Reissues.sharePayment, (0, _bonus(_day(0), ANN, 0), OUTSIDER)),
             abi.encodeCall(Reserves.freeReserves, (_only(ANN))),
             abi.encodeCall(Treasury.takeDeposits, ()),
             abi.encodeCall(Treasury.showWithdrawal, ()),

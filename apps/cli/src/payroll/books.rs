@@ -18,7 +18,7 @@ use super::{
     party::AtFirm,
     periods::{Found, Selection, label},
     statements::{Totals, shown},
-    table::Table,
+    table::{Table, plain},
 };
 use crate::output::Output;
 
@@ -136,6 +136,13 @@ impl Office<'_> {
         for it in lines.filter(|it| which.run.is_none() || numbers.contains(&it.run)) {
             let status = json!(if it.run > funded { "due" } else { "paid" });
             table.push(&it.name, it.worker, shown(it.lines).map(|(_, amount)| json!(amount)).chain([status]));
+        }
+        // Not in the table, whose sums must be the period's.
+        let reversed = self.employer.reversed_payments(&period).await;
+        let unknown = |error: &_| self.output.warn(format!("reversed payments cannot be listed: {error}"));
+        for it in reversed.inspect_err(unknown).unwrap_or_default() {
+            let (name, gross) = (plain(&it.name), it.lines.gross);
+            self.output.warn(format!("reversed, and in no total: {gross} gross to {} {name}", it.worker));
         }
         self.output.result(&table)
     }

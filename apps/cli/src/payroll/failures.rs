@@ -33,6 +33,8 @@ fn exit_of_firm(error: &FirmError) -> Exit {
         OwnSpare | UndeclaredKey | OtherFirmExists { .. } | ReferenceOfOtherDays(_) => Exit::BadInput,
         ProposalSpent | ReferenceOfBooks => Exit::BadInput,
         ProposalCancelled | ChangedSinceReview | OthersDue(_) | NoProofOfFunds => Exit::Refused,
+        NoOrder | FiguresNotShared | RatesAboveWhole => Exit::BadInput,
+        TooLateToCancel => Exit::Refused,
         KeepsChanging => Exit::Delayed,
         DebtsBeforeToken(_) | RunStopped | MayBeDrawn(_) => Exit::Refused,
         HeldForAnother { .. } | SharedReader(_) | DeadEnd(_) | DebtsBeforeMove(_) | ChangedDuringMove => {

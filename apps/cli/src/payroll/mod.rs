@@ -1,5 +1,6 @@
 //! The commands of employers, auditors and workers. Each acts with the one key that it is given.
 
+mod approving;
 mod books;
 mod changes;
 pub mod command;
@@ -131,6 +132,7 @@ async fn run_at(firm: Firm<Native>, command: &Command, at: &party::AtFirm, outpu
             office().await?.name_spare(address, !without_tokens).await
         }
         Command::New(NewCommand::TakeOver { .. }) => officers::take_over(firm, at, output).await,
+        Command::New(NewCommand::Approve { file, sign, .. }) => office().await?.approve(file, *sign).await,
         Command::New(NewCommand::Cancel { file, .. }) => office().await?.cancel(file).await,
         Command::New(NewCommand::Release { .. }) => office().await?.release().await,
         Command::New(NewCommand::Reverse { worker, which, payment, note, .. }) => {

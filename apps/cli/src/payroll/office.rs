@@ -1,21 +1,19 @@
 //! Getting a job approved and sent, by the employer alone or with a second approver.
 
-use std::{cell::Cell, fs, io::ErrorKind, path::Path, time::Instant};
+use std::{cell::Cell, time::Instant};
 
-use anyhow::{Context, Result};
-use jiff::Timestamp;
-use serde_json::Value;
+use anyhow::Result;
 use veilpay_client::Work;
-use veilpay_node::whole_file;
 use veilpay_payroll::{Error as HostError, Native};
-use veilpay_payroll_client::{
-    Employer, Firm, Job, Progress, Proposal, ProposalFile, Sent, Submitted, abi::Views::Summary,
-};
+use veilpay_payroll_client::{Check, Employer, Firm, Job, Progress, Sent, Submitted, abi::Views::Summary};
+
+use veilpay_payroll_rules::Review;
 
 use super::{
     command::QuotaArg,
     party::AtFirm,
     results::{Done, Forecast},
+    review::ReviewArgs,
     wallets,
 };
 use crate::{exit::Exit, output::Output};
@@ -30,6 +28,8 @@ pub struct Office<'a> {
     pub output: Output,
     /// The version of the terms from before the review.
     reviewed: Cell<Option<u64>>,
+    /// Those of that review, for the second approver.
+    checks: Cell<Vec<Check>>,
 }
 
 impl<'a> Office<'a> {
@@ -44,14 +44,14 @@ impl<'a> Office<'a> {
             wallets::sign_in_employer(&employer, host, output).await?;
             summary = employer.firm().summary().await?;
         }
-        Ok(Self { employer, summary, at, host, output, reviewed: Cell::new(None) })
+        Ok(Self { employer, summary, at, host, output, reviewed: Cell::new(None), checks: Cell::default() })
     }
 
     pub fn firm(&self) -> &Firm<Native> {
         self.employer.firm()
     }
 
-    /// The second approver can open nothing, so it is shown no review. It checks a proposal against its own file.
+    /// The second approver makes no review. It is shown what the proposal does, with the employer's Checks.
     pub fn is_approver(&self) -> bool {
         self.host.actor() == self.summary.officers.approver
     }
@@ -61,6 +61,12 @@ impl<'a> Office<'a> {
         self.host.wait_for_earlier().await?;
         self.reviewed.set(Some(self.firm().summary().await?.termsVersion));
         Ok(())
+    }
+
+    /// Shows a review, and fails unless its file may be sent.
+    pub fn settle(&self, args: &ReviewArgs, review: &Review) -> Result<()> {
+        self.checks.set(Check::all_in(review));
+        args.settle(review, self.output)
     }
 
     /// Does a job that has nothing to show but `done`.
@@ -109,20 +115,14 @@ impl<'a> Office<'a> {
         };
         let sent = match self.employer.submit(job, earlier, self.reviewed.take(), report).await? {
             Submitted::Sent(sent) => sent,
-            Submitted::Proposed(prepared) => return self.propose(&prepared.proposal).await.map(|()| None),
+            Submitted::Proposed(prepared) => {
+                return self.propose(job, &prepared, self.checks.take()).await.map(|()| None);
+            }
         };
         if matches!(job, Job::Hire { .. } | Job::SetTerms(_)) {
             self.fund_limits().await;
         }
         Ok(Some(sent))
-    }
-
-    pub async fn cancel(&self, file: &Path) -> Result<()> {
-        self.employer.cancel(&read(file)?.ok_or_else(|| no_proposal(file))?.outline()).await?;
-        self.warn_of_withdrawal().await?;
-        self.output.result(&Done::new(
-            "Nothing more of that proposal can be sent, and any withdrawal of it that was not paid out is called off.".into(),
-        ))
     }
 
     /// Warns if the firm's quota does not cover `work`. Says whether that is all that was asked for.
@@ -142,92 +142,4 @@ impl<'a> Office<'a> {
         }
         Ok(quota.check_quota)
     }
-
-    /// What `--proposal` holds. Fails if the firm needs that option and lacks it, or the other way round.
-    pub fn earlier_proposal(&self) -> Result<Option<ProposalFile>> {
-        match self.summary.officers.approver.is_zero() {
-            true if self.at.proposal.is_some() => Err(no_approver()),
-            true => Ok(None),
-            false => read(self.proposal_file()?),
-        }
-    }
-
-    async fn propose(&self, proposal: &Proposal) -> Result<()> {
-        let (file, approver) = (self.proposal_file()?, self.summary.officers.approver);
-        // The approver may have signed that very file meanwhile.
-        if read(file)?.is_none_or(|it| !it.outline().is_same(proposal)) {
-            write(file, &self.employer.seal_proposal(proposal, &Value::Null).await?)?;
-        }
-        Err(Exit::Delayed.because(format!(
-            "this change was not sent: {} waits for {approver}, who approves it with the same command. Then run this again",
-            file.display()
-        )))
-    }
-
-    async fn countersign(&self, job: &Job) -> Result<()> {
-        let mut file = self.read_proposal()?;
-        let mut proposal = self.open_proposal(&file).await?;
-        if self.host.only_reads() {
-            return Ok(self.employer.resume(job, proposal).await.map(drop)?);
-        }
-        self.employer.countersign(job, &mut proposal).await?;
-        file.countersignature = proposal.countersignature;
-        write(self.proposal_file()?, &file)?;
-        let until = Timestamp::from_second(proposal.expires_at.try_into()?)?.strftime("%F %R UTC");
-        self.output.result(&Done::new(format!(
-            "The proposal does just what this command says, and you have approved it. The employer can send it until {until}."
-        )))
-    }
-
-    async fn open_proposal(&self, file: &ProposalFile) -> Result<Proposal> {
-        Ok(self.employer.open_proposal(file, Some(self.at.party.identity()?.address())).await?.0)
-    }
-
-    fn read_proposal(&self) -> Result<ProposalFile> {
-        let file = self.proposal_file()?;
-        read(file)?.ok_or_else(|| no_proposal(file))
-    }
-
-    fn proposal_file(&self) -> Result<&Path> {
-        let approver = self.summary.officers.approver;
-        self.at.proposal.as_deref().ok_or_else(|| {
-            Exit::BadInput.because(format!(
-                "nothing was sent: {approver} must approve each change, so give --proposal FILE"
-            ))
-        })
-    }
-}
-
-/// `None` if there is no such file. Any other file is refused, so that none is overwritten.
-fn read(file: &Path) -> Result<Option<ProposalFile>> {
-    let bad = |why: &dyn std::fmt::Display| {
-        Exit::BadInput.because(format!("{} is no proposal: {why}", file.display()))
-    };
-    match fs::read(file) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        // One of 0.2.0 is not sealed, and counts as none.
-        Ok(bytes)
-            if serde_json::from_slice(&bytes).is_ok_and(|it: Value| {
-                ["root", "seed", "secret"].iter().all(|name| it[name].is_string())
-            }) =>
-        {
-            Ok(None)
-        }
-        bytes => serde_json::from_slice(&bytes.map_err(|error| bad(&error))?)
-            .map(Some)
-            .map_err(|error| bad(&error)),
-    }
-}
-
-fn write(file: &Path, proposal: &ProposalFile) -> Result<()> {
-    whole_file::replace(file, whole_file::SECRET, &serde_json::to_vec(proposal)?)
-        .with_context(|| format!("cannot write {}", file.display()))
-}
-
-fn no_approver() -> anyhow::Error {
-    Exit::BadInput.because("nothing was sent: this firm has no second approver to propose to")
-}
-
-fn no_proposal(file: &Path) -> anyhow::Error {
-    Exit::BadInput.because(format!("there is no {} of this release. The employer's command writes it, and `veilpay payroll abandon` voids all earlier ones", file.display()))
 }

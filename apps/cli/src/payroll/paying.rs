@@ -59,7 +59,7 @@ impl Office<'_> {
                 if self.warn_of_deposits().await? {
                     found.findings.retain(|it| !matches!(it, Finding::TreasuryShort { .. }));
                 }
-                review.settle(&found, self.output)?;
+                self.settle(review, &found)?;
                 if let (Summary::Pay { total, .. }, false) = (found.summary, hold) {
                     to_cover = Some(total);
                 }
@@ -103,6 +103,12 @@ impl Office<'_> {
     pub async fn release(&self) -> Result<()> {
         self.host.wait_for_earlier().await?;
         let due = self.firm().due().await?;
+        if !self.is_approver()
+            && !self.output.is_json()
+            && let Some(total) = self.employer.cost_of(&due).await.map_err(unreleased)?.total
+        {
+            self.output.progress(format!("Releasing {total}"));
+        }
         self.output.progress(PROVING);
         self.employer.release(&due).await.map_err(unreleased)?;
         self.warn_of_waiting_taxes().await;

@@ -33,13 +33,13 @@ impl ReviewArgs {
     /// Shows the review, and fails unless the file may be sent.
     pub fn settle(&self, review: &Review, output: Output) -> Result<()> {
         let verdict = review.verdict();
-        let can_ask = !self.dry_run && !output.is_json() && stdin().is_terminal() && stderr().is_terminal();
+        let can_ask = !self.dry_run && has_person(output);
         let open =
             Vec::from_iter(review.checks().into_iter().filter(|it| !self.yes && !self.accept.contains(it)));
         let refusal = match verdict {
             Verdict::Refused => Some(refusal(review)),
             _ if open.is_empty() => None,
-            _ if can_ask => return ask(review),
+            _ if can_ask => return ask(review, output),
             _ => Some(format!(
                 "nothing was sent. If all that the review marks \"Check\" is meant, give --accept {}, or --yes",
                 open.join(",").replace('_', "-")
@@ -70,14 +70,26 @@ fn refusal(review: &Review) -> String {
     format!("nothing was sent, because of what the review marks \"Wrong\"{}", advice.unwrap_or_default())
 }
 
-fn ask(review: &Review) -> Result<()> {
-    eprint!("{review}\nIs all that is marked \"Check\" meant? [y/N] ");
+fn ask(review: &Review, output: Output) -> Result<()> {
+    match agrees(&format!("{review}\nIs all that is marked \"Check\" meant?"), output)? {
+        true => Ok(()),
+        false => Err(Exit::BadInput.because("nothing was sent")),
+    }
+}
+
+fn has_person(output: Output) -> bool {
+    !output.is_json() && stdin().is_terminal() && stderr().is_terminal()
+}
+
+/// Without a terminal, the answer is no.
+pub fn agrees(question: &str, output: Output) -> Result<bool> {
+    if !has_person(output) {
+        return Ok(false);
+    }
+    eprint!("{question} [y/N] ");
     let mut answer = String::new();
     stdin().read_line(&mut answer)?;
-    match answer.trim().to_lowercase().as_str() {
-        "y" | "yes" => Ok(()),
-        _ => Err(Exit::BadInput.because("nothing was sent")),
-    }
+    Ok(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"))
 }
 
 pub fn unusual_raise(present: Cents, new: Cents) -> anyhow::Error {

@@ -36,7 +36,7 @@ impl Office<'_> {
             if self.forecast(self.employer.work(&job).await?, quota).await? {
                 return Ok(());
             }
-            review.settle(&found, self.output)?;
+            self.settle(review, &found)?;
             self.remember(&sheet, None).await?;
         }
         if quota.check_quota {
@@ -53,7 +53,7 @@ impl Office<'_> {
         let job = Job::SetTerms(sheet.rows.clone());
         if !self.is_approver() {
             self.begin_review().await?;
-            review.settle(&self.employer.review_terms(&sheet).await?, self.output)?;
+            self.settle(review, &self.employer.review_terms(&sheet).await?)?;
             self.remember(&sheet, None).await?;
         }
         self.change(&job, format!("The {} workers of the file now have its terms.", sheet.rows.len())).await
@@ -93,7 +93,7 @@ impl Office<'_> {
         let (count, workers) = (sheet.rows.len(), sheet.rows.iter().map(|row| row.worker).collect());
         if !self.is_approver() {
             self.begin_review().await?;
-            review.settle(&self.employer.review_dismissals(&sheet).await?, self.output)?;
+            self.settle(review, &self.employer.review_dismissals(&sheet).await?)?;
             self.remember(&sheet, None).await?;
         }
         if self.apply(&Job::Dismiss(workers)).await?.is_none() {

@@ -10,6 +10,7 @@ mod before_move;
 mod books;
 mod checks;
 mod covers;
+mod examining;
 mod funding;
 mod hints;
 mod keyring;
@@ -22,8 +23,10 @@ mod proposals;
 mod register;
 mod releasing;
 mod reserves;
+mod reversed;
 mod reviews;
 mod sending;
+mod standing;
 mod steps;
 mod submitting;
 mod twins;
@@ -39,9 +42,12 @@ use veilpay_payroll_rules::sheet::{Row, SheetError};
 
 pub(crate) use self::keyring::{Exposure, Keyring};
 pub use self::{
+    examining::{Contents, Examined},
     paying::Paid,
     proposals::ProposalFile,
     register::StaffMember,
+    releasing::Cost,
+    standing::{Cancellation, ProposalState, ProposalStatus},
     submitting::Submitted,
     work::Work,
     years::{Lack, YearLine},
@@ -164,6 +170,7 @@ impl<H: Host> Employer<H> {
         let renewals = first.each_ref().map(Vec::len);
         let steps = Vec::from_iter(first.into_iter().flatten().chain(own));
         proposal.root = Tree::new(&steps).root();
+        proposal.steps = steps.len().try_into().unwrap_or(u16::MAX);
         Ok(Prepared { proposal, steps, renewals })
     }
 
@@ -181,7 +188,7 @@ impl<H: Host> Employer<H> {
         Ok(prepared)
     }
 
-    /// Signs a proposal as the second approver, if it does just what `job` says. It decrypts nothing.
+    /// Signs a proposal as the second approver, if it does just what `job` says. [`describe`](Self::describe) it first.
     pub async fn countersign(&self, job: &Job, proposal: &mut Proposal) -> Result<(), Error> {
         self.resume(job, proposal.clone()).await?;
         let approver = self.firm.summary().await?.officers.approver;

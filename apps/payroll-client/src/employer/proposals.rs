@@ -24,6 +24,8 @@ pub struct ProposalFile {
     root: B256,
     terms_version: u64,
     expires_at: u64,
+    #[serde(default)]
+    steps: u16,
     /// The second approver's. It is empty until then.
     #[ts(as = "Hex")]
     pub countersignature: Bytes,
@@ -40,12 +42,13 @@ impl ProposalFile {
     }
 
     fn around(&self, sealed: Proposal) -> Proposal {
-        let Self { firm, root, terms_version, expires_at, .. } = *self;
+        let Self { firm, root, terms_version, expires_at, steps, .. } = *self;
         Proposal {
             firm,
             root,
             terms_version,
             expires_at,
+            steps,
             countersignature: self.countersignature.clone(),
             continues: self.continues.clone(),
             ..sealed
@@ -54,13 +57,13 @@ impl ProposalFile {
 }
 
 impl<H: Host> Employer<H> {
-    /// `order` goes with it, for an approver who has no copy of the job. The officers' first takes a transaction.
+    /// The last part of [`propose`](Self::propose). The officers' first takes a transaction.
     pub async fn seal_proposal(&self, proposal: &Proposal, order: &Value) -> Result<ProposalFile, Error> {
         let key = self.keep_proposal_key().await?;
         let sealed = key.seal_padded(self.firm.host.random(), &(proposal, order), BLOCK);
-        let Proposal { firm, root, terms_version, expires_at, .. } = *proposal;
+        let Proposal { firm, root, terms_version, expires_at, steps, .. } = *proposal;
         let (countersignature, continues) = (Bytes::new(), proposal.continues.clone());
-        Ok(ProposalFile { firm, root, terms_version, expires_at, countersignature, continues, sealed })
+        Ok(ProposalFile { firm, root, terms_version, expires_at, steps, countersignature, continues, sealed })
     }
 
     /// Opens the present officers' key, and first makes it if they have none.

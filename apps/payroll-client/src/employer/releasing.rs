@@ -2,13 +2,15 @@
 
 use alloy_primitives::aliases::U24;
 use alloy_sol_types::SolEvent;
+use serde::Serialize;
+use ts_rs::TS;
 use veilpay_payroll_rules::Micros;
 
 use super::{Employer, Sent};
 use crate::{
-    Due, Error, Host, Payday,
+    Due, Error, Host, Lines, Payday,
     abi::{Contract, Contract::ContractErrors as Refusal, Holds::Dues},
-    firm::events,
+    firm::{events, in_parallel},
     overtaken::unless_done,
 };
 
@@ -18,6 +20,17 @@ pub(super) enum Asked {
     Runs,
     File,
     Withdrawal,
+}
+
+/// What a release would pay out.
+#[derive(Debug, PartialEq, Eq, Serialize, TS)]
+pub struct Cost {
+    /// The gross pay and reimbursements of each run that is due.
+    pub runs: Vec<Micros>,
+    /// `None` if there is none, or if its amount was shown to nobody.
+    pub withdrawal: Option<Micros>,
+    /// `None` if a part is unknown.
+    pub total: Option<Micros>,
 }
 
 /// Where a file's payments stand.
@@ -38,6 +51,30 @@ impl Position {
 }
 
 impl<H: Host> Employer<H> {
+    /// The amounts of just what was `seen` to be due. Only the employer can open them.
+    pub async fn cost_of(&self, seen: &Due) -> Result<Cost, Error> {
+        let (firm, reader) = (&self.firm, self.reader().await?);
+        let runs = in_parallel(seen.runs.iter().map(async |it| {
+            let (_, books) = self.books(it.run).await?;
+            if books[0] != it.gross {
+                return Err(Error::Refused(Refusal::StaleDues(Contract::StaleDues)));
+            }
+            let books = firm.open_list(reader, &books).await?;
+            let lines = Lines::new(&books[..6], &books[7..]);
+            Ok(Micros(lines.gross.0 + lines.reimbursement.0))
+        }));
+        let runs = runs.await?;
+        let withdrawal = match seen.withdrawal {
+            Some(it) if firm.has_granted(reader, &[it.amount]).await? => {
+                Some(Micros(firm.open_list(reader, &[it.amount]).await?[0]))
+            }
+            _ => None,
+        };
+        let is_known = withdrawal.is_some() || seen.withdrawal.is_none();
+        let total = is_known.then(|| Micros(runs.iter().chain(&withdrawal).map(|it| it.0).sum()));
+        Ok(Cost { runs, withdrawal, total })
+    }
+
     /// Pays just what was `seen` to be due, for good, and funds any new credit limits. Either officer may.
     pub async fn release(&self, seen: &Due) -> Result<(), Error> {
         self.release_as(seen, Asked::Runs).await

@@ -1,10 +1,12 @@
 //! Whole stories of firms, below the network.
 
+mod approver;
 mod figures;
 mod former_keys;
 mod holds;
 mod interruptions;
 mod names;
+mod payslips;
 mod pruned;
 mod references;
 mod renewals;

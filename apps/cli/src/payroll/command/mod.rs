@@ -224,6 +224,7 @@ impl Command {
                 | N::Reader { at }
                 | N::Spare { at, .. }
                 | N::TakeOver { at }
+                | N::Approve { at, .. }
                 | N::Cancel { at, .. },
             ) => Some(at),
         }

@@ -190,6 +190,16 @@ pub enum NewCommand {
         #[command(flatten)]
         at: AtFirm,
     },
+    /// Show what a proposal does and costs, and sign it as the second approver. On a terminal it asks
+    Approve {
+        /// The file that the employer's `--proposal` wrote, or a page's request.json
+        file: PathBuf,
+        /// Sign without a question, if it is the proposal that was shown with this hash
+        #[arg(long, value_name = "HASH")]
+        sign: Option<alloy_primitives::B256>,
+        #[command(flatten)]
+        at: AtFirm,
+    },
     /// Void whatever of a proposal is not sent yet
     Cancel {
         /// The file that `--proposal` wrote

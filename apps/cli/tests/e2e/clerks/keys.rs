@@ -54,7 +54,14 @@ async fn a_second_approver_signs_only_what_its_own_file_says() {
     // A countersignature does not carry over to another file, and a cancelled one is void.
     let honest = "payroll pay pay.csv --period 2027-01 --proposal honest.json";
     desk.run("boss", honest).await.failed(5, "waits for");
-    desk.run("cfo", honest).await.succeeded();
+    // An approver without a file of its own signs what it was shown, and nothing else.
+    let shown = desk.run("cfo", "payroll approve honest.json").await.json();
+    assert!(shown["words"].as_str().unwrap().starts_with("Pay $8,100.00 to 2 workers"), "{shown}");
+    assert_shows(&shown, &[("/rows/0/name", "Ann Müller"), ("/rows/0/amounts/0/1", "5100.00")]);
+    desk.run("boss", honest).await.failed(5, "waits for");
+    let sign = format!("--sign {}", shown["id"].as_str().unwrap());
+    desk.run("cfo", &format!("payroll approve job.json {sign}")).await.failed(3, "nothing was signed");
+    desk.run("cfo", &format!("payroll approve honest.json {sign}")).await.succeeded();
     let read = |name| {
         serde_json::from_slice::<serde_json::Value>(&fs::read(desk.dir().join(name)).unwrap()).unwrap()
     };
@@ -64,9 +71,12 @@ async fn a_second_approver_signs_only_what_its_own_file_says() {
     desk.boss("pay greedy.csv --period 2027-01 --proposal job.json").await.failed(4, "lacks the signature");
     desk.boss("cancel honest.json").await.succeeded();
     desk.run("boss", honest).await.failed(4, "cancelled");
+    desk.run("cfo", "payroll approve honest.json").await.failed(4, "was cancelled");
     assert_eq!(desk.treasury().await, "100000.00");
 
     desk.both("pay pay.csv --period 2027-01").await;
+    desk.boss("cancel job.json").await.failed(4, "too late");
+    fs::remove_file(desk.dir().join("job.json")).unwrap();
     desk.both(&format!("grant-auditor {auditor} --period 2027-01")).await;
     assert_eq!(desk.run("auditor", "payroll totals").await.json()["amounts"]["gross"], "8100.00");
 

@@ -3,7 +3,7 @@
 use alloy_primitives::Bytes;
 use serde_json::{Value, from_value, json};
 use veilpay_payroll::sheet::Layout;
-use veilpay_payroll_client::{Job, PayPeriod, Payday, Prepared, Proposal};
+use veilpay_payroll_client::{Facts, Job, PayPeriod, Payday, Prepared, Proposal};
 
 use super::Desk;
 
@@ -65,12 +65,16 @@ async fn no_change_of_a_proposal_makes_it_do_other_than_it_shows() {
         Job::SetTerms(layout.new_terms(terms.as_bytes()).unwrap().rows),
         Job::Name("Zenith".into()),
     ];
+    let look = |job: &Job| {
+        let facts = Facts { workers: vec![Default::default(); job.workers().len()], ..Facts::default() };
+        json!(job.describe(&facts).unwrap())
+    };
     let mut refusals = 0;
     for job in jobs {
         let honest = employer.prepare(&job, Proposal::VALID_S).await.unwrap();
         for other in edits(&json!(job)).into_iter().flat_map(from_value::<Job>) {
             let is_taken = employer.resume(&other, honest.proposal.clone()).await.is_ok();
-            let looks_alike = json!(other.describe().unwrap()) == json!(job.describe().unwrap());
+            let looks_alike = look(&other) == look(&job);
             assert_eq!(is_taken, looks_alike, "{other:?}");
             refusals += usize::from(!is_taken);
         }

@@ -1,23 +1,23 @@
 /**
- * A second approval travels as a file, which only the officers can open. The client makes the
- * ciphertexts again from its order, so what is shown here is all that a signature can allow.
+ * A second approval travels as a file, which only the officers can open. The client checks its
+ * figures against the steps and the ledger, so what is shown here is all that a signature can allow.
  */
 
 import { useRef } from 'preact/hooks'
-import { getAddress } from 'viem'
 import type { Session } from '../../session.ts'
-import { download, downloadCsv } from '../../ui/download.ts'
-import { useTask } from '../../ui/hooks.ts'
-import { Paged } from '../../ui/Paged.tsx'
-import { Card, Failure } from '../../ui/parts.tsx'
+import { POLL_MS } from '../../site.ts'
+import { download } from '../../ui/download.ts'
+import { usePoll, useTask } from '../../ui/hooks.ts'
+import { Card, Failure, Notice } from '../../ui/parts.tsx'
 import { hasCode } from '../accounts.ts'
-import { asSigner, deriveReaders, newReader } from '../client.ts'
+import { asAnyone, asSigner, deriveReaders, newReader, type Office } from '../client.ts'
 import type { Watch } from '../host.ts'
 import { finishBeforeMove } from '../predecessor.ts'
-import type { Described, Description, ProposalFile } from '../types.ts'
+import type { Contents, Described, Due, ProposalFile, ProposalStatus } from '../types.ts'
 import type { Books, Visit } from './books.ts'
-import { JobState, type Outcome, useJob } from './job.tsx'
-import { WITHDRAWING } from './treasury.ts'
+import { JobState, type Outcome, useJob, whileOpen } from './job.tsx'
+import { RequestContents } from './RequestContents.tsx'
+import { whileDue, withdrawing } from './treasury.ts'
 
 /** Room for a file of the largest size, as sealed JSON. */
 const MAX_BYTES = 256 << 20
@@ -27,16 +27,16 @@ async function textOf(file: File): Promise<string> {
   return file.text()
 }
 
-type Props = {
-  title: string
+type Props = Pick<Books, 'summary'> & {
   label: string
   action: string
+  /** For what needs no key. */
+  ask: Office['ask']
   read: (text: string, watch: Watch) => Promise<Described>
-  act: (request: Described, watch: Watch) => Promise<Outcome>
-  cancel: (proposal: ProposalFile, watch: Watch) => Promise<null>
+  act: (proposal: ProposalFile, contents: Contents, watch: Watch) => Promise<Outcome>
 }
 
-function RequestCard({ title, label, action, read, act, cancel }: Props) {
+function RequestCard({ label, read, ...props }: Props) {
   const reading = useTask<Described>()
   const job = useJob()
   const request = reading.result
@@ -46,44 +46,17 @@ function RequestCard({ title, label, action, read, act, cancel }: Props) {
     if (file) reading.start(async (_, signal) => read(await textOf(file), { signal }))
     input.value = ''
   }
-  const makeVoid: Props['act'] = ({ proposal }, watch) =>
-    cancel(proposal, watch).then(
-      () =>
-        'Nothing more of that request can be sent, and any withdrawal of it that was not paid out is called off.',
-    )
-  const go = (request: Described, act: Props['act']) => {
+  const start: RequestProps['start'] = (work) => {
     reading.reset()
-    job.start((watch) => act(request, watch), request.description.rows.length)
+    job.start(work, request?.contents?.description.rows.length)
   }
   return (
-    <Card title={title}>
+    <Card title="Second approval">
       <JobState job={job} />
       <Failure error={reading.error} />
-      {reading.busy && <p class="muted">Opening the request…</p>}
-      {request && (
-        <>
-          <p class="breakable">
-            <strong>{request.description.words}</strong>
-          </p>
-          {request.description.rows.length > 0 && <Rows {...request.description} />}
-          <p class="muted">
-            It expires on {new Date(request.proposal.expires_at * 1000).toLocaleString()}, or when
-            the staff or the terms change.
-          </p>
-          <div class="row">
-            <button type="button" class="primary" onClick={() => go(request, act)}>
-              {action}
-            </button>
-            <button type="button" onClick={() => go(request, makeVoid)}>
-              Cancel this request
-            </button>
-            <button type="button" class="quiet" onClick={reading.reset}>
-              Close
-            </button>
-          </div>
-        </>
-      )}
-      {!request && !job.busy && (
+      {reading.busy && <p class="muted">Opening the request, and checking its figures…</p>}
+      {request && <Request {...props} request={request} start={start} onClose={reading.reset} />}
+      {!request?.contents && !job.busy && (
         <label class="drop">
           <strong>{label}</strong>
           <span class="muted">The file stays on this device.</span>
@@ -94,31 +67,58 @@ function RequestCard({ title, label, action, read, act, cancel }: Props) {
   )
 }
 
-function Rows({ rows }: Description) {
-  const columns = [...new Set(rows.flatMap(([, cells]) => cells.map(([column]) => column)))]
-  const save = () =>
-    downloadCsv('request.csv', [
-      ['address', ...columns],
-      ...rows.map(([worker, cells]) => [
-        getAddress(worker),
-        ...columns.map((it) => new Map(cells).get(it) ?? ''),
-      ]),
-    ])
+type RequestProps = Omit<Props, 'label' | 'read'> & {
+  request: Described
+  start: (work: (watch: Watch) => Promise<Outcome>) => void
+  onClose: () => void
+}
+
+const canBeSent = ({ state }: ProposalStatus) => state === 'open' || state === 'begun'
+
+/** It follows the ledger, since a request can be sent, cancelled or overtaken while it is open here. */
+function Request({ request, summary, action, ask, act, start, onClose }: RequestProps) {
+  const { proposal } = request
+  const polled = usePoll(() => ask('status', { ...proposal, sealed: '0x' }), POLL_MS, [proposal])
+  // A file that was altered looks open to the ledger.
+  const ended = polled.data && !canBeSent(polled.data) ? polled.data : undefined
+  const { state, was_sent, words } = ended ?? request.status
+  const contents = ended ? null : request.contents
+  const isAnyDue = summary.funded_runs < summary.runs || summary.awaits_funding
+  const mayStop = state === 'overtaken' || contents || (was_sent && isAnyDue)
+  const cancel = () =>
+    start(async (watch) => {
+      const { leaves_some, words } = await ask('cancel', proposal, watch)
+      return { tone: leaves_some ? 'info' : 'good', words }
+    })
   return (
     <>
-      <Paged items={rows} textOf={(row) => row.flat(2).join(' ')} label="Search its lines">
-        {([worker, cells]) => (
-          <li key={worker}>
-            <span class="grow">
-              <code>{getAddress(worker)}</code>
-              <div class="muted">{cells.map((it) => it.join(' ')).join(', ')}</div>
-            </span>
-          </li>
-        )}
-      </Paged>
+      {state !== 'open' && <Notice tone="warn">{words}</Notice>}
+      {contents && (
+        <>
+          <RequestContents {...contents} />
+          <p class="muted">
+            It expires on {new Date(proposal.expires_at * 1000).toLocaleString()}, or when the staff
+            or the terms change.
+          </p>
+        </>
+      )}
       <div class="row">
-        <button type="button" class="quiet" onClick={save}>
-          Export its lines, to compare them with your own
+        {contents && (
+          <button
+            type="button"
+            class="primary"
+            onClick={() => start((watch) => act(proposal, contents, watch))}
+          >
+            {action}
+          </button>
+        )}
+        {mayStop && state !== 'cancelled' && (
+          <button type="button" onClick={cancel}>
+            {state === 'sent' ? 'Stop what is not paid out yet' : 'Cancel this request'}
+          </button>
+        )}
+        <button type="button" class="quiet" onClick={onClose}>
+          Close
         </button>
       </div>
     </>
@@ -132,7 +132,7 @@ async function approverOf(session: Session) {
   return { ask: asSigner(session, reader), key: reader?.address ?? session.address }
 }
 
-export function CountersignCard({ session }: Visit) {
+export function CountersignCard({ session, summary }: Visit) {
   const approver = useRef<Awaited<ReturnType<typeof approverOf>>>()
   const signIn = async () => {
     approver.current ??= await approverOf(session)
@@ -142,49 +142,53 @@ export function CountersignCard({ session }: Visit) {
     const { ask, key } = await signIn()
     return ask('describe', [text, key], watch)
   }
-  const act: Props['act'] = async ({ proposal }, watch) => {
+  const act: Props['act'] = async (proposal, _, watch) => {
     const { ask, key } = await signIn()
     const signed = await ask('countersign', [proposal, key], watch)
     download('approved.json', JSON.stringify(signed), 'application/json')
-    return 'You have approved it. Give approved.json to the employer, who sends it.'
+    const words = 'You have approved it. Give approved.json to the employer, who sends it.'
+    return whileOpen(ask, signed, { tone: 'good', words })
   }
-  const label = "Choose the employer's request.json"
   return (
     <RequestCard
-      title="Second approval"
-      label={label}
+      label="Choose the employer's request.json"
       action="Check and approve"
+      summary={summary}
+      ask={asSigner(session)}
       read={read}
       act={act}
-      cancel={(it, watch) => asSigner(session)('cancel', it, watch)}
     />
   )
 }
+
+const DONE = 'It is done, and final.'
 
 export function FinishCard({
   office,
   summary,
   reloadStaff,
 }: Pick<Books, 'office' | 'summary' | 'reloadStaff'>) {
-  const act: Props['act'] = async ({ order, proposal }, watch) => {
+  const act: Props['act'] = async (proposal, { order }, watch) => {
     if (proposal.countersignature === '0x')
       throw new Error('The second approver has not signed this one. Choose approved.json.')
     await office.ask('finish', proposal, watch)
     await finishBeforeMove(office.session, summary, order, watch)
     if ('close_debt' in order) reloadStaff()
-    if ('job' in order && 'withdraw' in order.job) return WITHDRAWING
-    const isPay = 'job' in order && 'pay' in order.job
-    return `It is done, and final.${isPay ? ' The payments are due until you release them.' : ''}`
+    const books = { ask: asAnyone(office.session) }
+    if ('job' in order && 'withdraw' in order.job) return withdrawing(books)
+    if (!('job' in order && 'pay' in order.job)) return DONE
+    const { runs } = await books.ask('summary', null)
+    const waits = (due: Due) => due.runs.some((it) => it.run <= runs)
+    return whileDue(books, waits, `${DONE} The payments are due until you release them.`, DONE)
   }
-  const label = "Choose the approver's approved.json"
   return (
     <RequestCard
-      title="Second approval"
-      label={label}
+      label="Choose the approver's approved.json"
       action="Approve and send"
+      summary={summary}
+      ask={office.ask}
       read={(text, watch) => office.ask('describe', [text, null], watch)}
       act={act}
-      cancel={(it, watch) => office.ask('cancel', it, watch)}
     />
   )
 }

@@ -52,10 +52,10 @@ export function FileJob(props: Props) {
   const send = () => {
     if (!planned) return
     review.reset()
-    const reviewed = plan.version
+    const seen = { reviewed: plan.version, review: plan.review }
     job.start(async (watch) => {
       await office.remember(plan.choices, watch)
-      return carryOut(office, { job: planned }, watch, words.done, { reviewed })
+      return carryOut(office, { job: planned }, watch, words.done, seen)
     }, workers)
   }
   const setIgnored = ({ name, place, ignored_by }: UnreadColumn, isIgnored: boolean) => {

@@ -4,7 +4,8 @@ import { shortHex } from '../../format.ts'
 import { Account } from '../../ui/Account.tsx'
 import { Paged } from '../../ui/Paged.tsx'
 
-type Person = { worker: Address; name: string }
+/** `index` tells two payments of one worker apart. */
+type Person = { worker: Address; name: string; index?: number }
 
 export const nameOf = ({ worker, name }: Person): string => name || shortHex(getAddress(worker))
 
@@ -15,7 +16,7 @@ export function People<Each extends Person>({ people, label, children }: Props<E
   return (
     <Paged items={people} textOf={({ name, worker }) => `${name} ${worker}`} label={label}>
       {(each) => (
-        <li key={each.worker}>
+        <li key={`${each.worker} ${each.index}`}>
           <span class="grow">
             <Account name={nameOf(each)} address={getAddress(each.worker)} />
           </span>

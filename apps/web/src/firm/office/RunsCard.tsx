@@ -5,7 +5,7 @@ import { Amount } from '../../ui/Amount.tsx'
 import { downloadCsv } from '../../ui/download.ts'
 import { useLoad } from '../../ui/hooks.ts'
 import { Card, Failure, Notice } from '../../ui/parts.tsx'
-import { tableOfRegister } from '../figures.ts'
+import { describePeriod, tableOfRegister } from '../figures.ts'
 import type { PayPeriod, RegisterLine } from '../types.ts'
 import type { Books } from './books.ts'
 import { carryOut, JobState, type Outcome, useJob } from './job.tsx'
@@ -14,9 +14,10 @@ import { RunChooser, RunFigures } from './RunFigures.tsx'
 
 export function RunsCard(books: Books) {
   const { runs } = books
-  const [chosen, setChosen] = useState<number>()
+  const [chosen, setChosen] = useState<{ run: number; among: number }>()
   const [hasRegister, setHasRegister] = useState(false)
-  const run = chosen ?? runs?.length
+  // A choice holds until there is a new run.
+  const run = chosen && chosen.among === runs?.length ? chosen.run : runs?.length
   if (!runs || !run) {
     return (
       <Card title="Totals">
@@ -24,8 +25,7 @@ export function RunsCard(books: Books) {
       </Card>
     )
   }
-  // The latest run is followed, until an earlier one is chosen.
-  const choose = (run: number) => setChosen(run === runs.length ? undefined : run)
+  const choose = (run: number) => setChosen({ run, among: runs.length })
   return (
     <Card title="Totals" aside={<RunChooser runs={runs} run={run} onChoose={choose} />}>
       <Run
@@ -107,6 +107,8 @@ const REVERSED_BEFORE: Outcome = {
   words: 'Nothing was sent: that payment was reversed meanwhile. Any that replaces it stands.',
 }
 
+const costOf = ({ lines }: RegisterLine) => microsOf(lines.gross) + microsOf(lines.reimbursement)
+
 function Register({ office, summary, staff, runs = [], period }: Books & { period: PayPeriod }) {
   const { result, error, busy } = useLoad(
     (signal) => office.ask('register', period, { signal }),
@@ -114,15 +116,16 @@ function Register({ office, summary, staff, runs = [], period }: Books & { perio
   )
   const job = useJob()
   const reverse = (line: RegisterLine) => {
-    const { worker, run, index, lines } = line
-    const sum = formatMicros(microsOf(lines.gross) + microsOf(lines.reimbursement))
+    const { worker, run, index } = line
+    const sum = formatMicros(costOf(line))
+    const what = `${nameOf(line)} for ${describePeriod(period)}`
     const hasLeft = staff?.some((it) => it.worker === worker && !it.is_employed)
     const warning = hasLeft
       ? ' They were dismissed, and cannot be paid again unless you take them back.'
       : ''
-    const note = prompt(`Take back ${sum} from ${nameOf(line)}?${warning} Tell them why:`)
+    const note = prompt(`Take back the ${sum} that is due to ${what}?${warning} Tell them why:`)
     if (note === null) return
-    const done = `The payment of ${sum} to ${nameOf(line)} is reversed.`
+    const done = `The payment of ${sum} to ${what} is reversed.`
     const order = { job: { reverse: { worker, payment: { run, index }, note } } }
     job.start((watch) => carryOut(office, order, watch, done, { doneBefore: REVERSED_BEFORE }))
   }
@@ -163,7 +166,38 @@ function Register({ office, summary, staff, runs = [], period }: Books & { perio
           </span>
         )}
       </People>
+      <Reversed office={office} summary={summary} period={period} />
       <JobState job={job} />
+    </>
+  )
+}
+
+function Reversed({
+  office,
+  summary,
+  period,
+}: Pick<Books, 'office' | 'summary'> & { period: PayPeriod }) {
+  // Each reversal changes the terms.
+  const { result: lines = [], error } = useLoad(
+    (signal) => office.ask('reversed', period, { signal }),
+    [summary.terms_version],
+  )
+  return (
+    <>
+      <Failure error={error} />
+      {lines.length > 0 && (
+        <>
+          <h3>Reversed, and in no total</h3>
+          <People people={lines} label="Search the reversed payments">
+            {(line) => (
+              <span>
+                <span class="muted">run {line.run}, taken back</span>{' '}
+                <Amount micros={costOf(line)} />
+              </span>
+            )}
+          </People>
+        </>
+      )}
     </>
   )
 }

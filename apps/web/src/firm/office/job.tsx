@@ -4,13 +4,14 @@ import { describeProgress } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
 import { formatCount, formatDuration } from '../../format.ts'
 import { AMOUNT_LIMBS } from '../../payroll/contract.ts'
+import { POLL_MS } from '../../site.ts'
 import { download } from '../../ui/download.ts'
-import { useTask } from '../../ui/hooks.ts'
+import { usePoll, useTask } from '../../ui/hooks.ts'
 import { useLeaveGuard } from '../../ui/leaving.ts'
 import { Failure, Meter, Notice, type Tone } from '../../ui/parts.tsx'
 import type { Office } from '../client.ts'
 import type { Watch } from '../host.ts'
-import type { Order } from '../types.ts'
+import type { Order, ProposalFile, Review } from '../types.ts'
 
 const PHASES = {
   checking: { doing: 'Checking…', unit: '' },
@@ -27,7 +28,12 @@ type Status = {
   leftS?: number
   detail?: string
 }
-export type Outcome = string | { tone: Tone; words: string }
+type Told = { tone: Tone; words: string }
+/**
+ * What a job did stays true. Words about what still waits do not, and so come with `now`, which
+ * derives them from the ledger for as long as they are shown.
+ */
+export type Outcome = string | (Told & { now?: () => Promise<Told> })
 
 /** Turns what the client reports into a status. `workers` have amounts to encrypt. */
 function watchOf(report: (status: Status) => void, workers: number): Watch {
@@ -84,36 +90,58 @@ export function useJob() {
 
 const DONE_BEFORE: Outcome = { tone: 'info', words: 'Nothing was sent: this had been done before.' }
 
-/** In a firm with a second approver, this only saves the request for that approver. */
+/** Says `words` while nothing of a request is sent, and then what has become of it. */
+export function whileOpen(ask: Office['ask'], request: ProposalFile, told: Told): Outcome {
+  const now = async (): Promise<Told> => {
+    const { state, words } = await ask('status', { ...request, sealed: '0x' })
+    return state === 'open' ? told : { tone: 'idle', words }
+  }
+  return { ...told, now }
+}
+
+type Options = { doneBefore?: Outcome; reviewed?: number; review?: Review | null }
+
+/** In a firm with a second approver, this only saves the request, with the Checks of its `review`. */
 export async function carryOut(
   office: Office,
   order: Order,
   watch: Watch,
-  done: string,
-  { doneBefore = DONE_BEFORE, reviewed }: { doneBefore?: Outcome; reviewed?: number } = {},
+  done: Outcome,
+  { doneBefore = DONE_BEFORE, reviewed, review }: Options = {},
 ): Promise<Outcome> {
-  const { steps, proposal } = await office.ask('apply', [order, reviewed ?? null], watch)
+  const checks = review?.findings.filter((it) => it.severity === 'doubt') ?? []
+  const { steps, proposal } = await office.ask('apply', [order, reviewed ?? null, checks], watch)
   if (!proposal) return steps > 0 ? done : doneBefore
   download('request.json', JSON.stringify(proposal), 'application/json')
-  return {
+  return whileOpen(office.ask, proposal, {
     tone: 'info',
     words:
       'Nothing was sent yet. Give request.json to the second approver. Send what you get back under “Second approval”.',
-  }
+  })
+}
+
+function Derived({ now, ...first }: Told & { now: () => Promise<Told> }) {
+  const { tone, words } = usePoll(now, POLL_MS, [now]).data ?? first
+  return <Notice tone={tone}>{words}</Notice>
 }
 
 /** A job of several parts names the present one as its `stage`. */
 export function JobState({ job, stage }: { job: JobTask; stage?: string }) {
   const { busy, status = { phase: 'checking' }, result, error, isStopped } = job
   if (!busy) {
-    const outcome = typeof result === 'string' ? { tone: 'good' as const, words: result } : result
+    const outcome: Exclude<Outcome, string> | undefined =
+      typeof result === 'string' ? { tone: 'good', words: result } : result
     return (
       <>
         <Failure error={error} />
         {outcome?.tone === 'good' && isStopped && (
           <Notice tone="warn">It was too late to stop.</Notice>
         )}
-        {outcome && <Notice tone={outcome.tone}>{outcome.words}</Notice>}
+        {outcome?.now ? (
+          <Derived {...outcome} now={outcome.now} />
+        ) : (
+          outcome && <Notice tone={outcome.tone}>{outcome.words}</Notice>
+        )}
       </>
     )
   }

@@ -2,9 +2,17 @@
 
 import { type Address, getAddress } from 'viem'
 import { explain } from '../../explain.ts'
-import { exactDollars, microsOf, parseDollars, parseMicros, plural } from '../../format.ts'
+import {
+  exactDollars,
+  formatMicros,
+  microsOf,
+  parseDollars,
+  parseMicros,
+  plural,
+} from '../../format.ts'
 import { describePeriod } from '../figures.ts'
 import type { Watch } from '../host.ts'
+import type { Due } from '../types.ts'
 import type { Books } from './books.ts'
 import { carryOut, type Outcome } from './job.tsx'
 
@@ -12,12 +20,31 @@ type Typed = { amount: string; reference: string }
 type Entry = { cents: string; reference: string }
 
 export const RELEASED = 'All that was due is paid.'
-export const WITHDRAWING = 'The withdrawal is not paid yet. The next release pays it out.'
 const DEPOSITED = 'The deposit is final.'
 const DEPOSITED_BEFORE: Outcome = {
   tone: 'bad',
   words: 'Nothing was added: this deposit was made before, with the same reference.',
 }
+
+/** Says `words` for as long as `waits`, and then only what stays true. */
+export function whileDue(
+  { ask }: Pick<Books, 'ask'>,
+  waits: (due: Due) => boolean,
+  words: string,
+  afterwards: string,
+): Outcome {
+  const told = { tone: 'good', words } as const
+  const now = async () => (waits(await ask('due', null)) ? told : { ...told, words: afterwards })
+  return { ...told, now }
+}
+
+export const withdrawing = (books: Pick<Books, 'ask'>) =>
+  whileDue(
+    books,
+    (due) => due.withdrawal !== null,
+    'The withdrawal is not paid yet. The next release pays it out.',
+    'The withdrawal has since been paid out, or called off.',
+  )
 
 export function deposit(books: Books, typed: Typed, watch: Watch): Promise<Outcome> {
   const entry = { cents: parseDollars(typed.amount), reference: typed.reference }
@@ -67,17 +94,23 @@ export async function takeBack(
   if (replaces && !confirm('This calls off the withdrawal that is waiting. Go on?'))
     return UNCHANGED
   const order = { job: { withdraw: { ...entry, to, replaces } } }
-  return carryOut(office, order, watch, WITHDRAWING)
+  return carryOut(office, order, watch, withdrawing({ ask }))
 }
 
 /** The question names all that is paid, and the client pays nothing if that has changed by the time of the answer. */
 export async function release({ office, ask }: Books, watch: Watch): Promise<Outcome> {
   const due = await ask('due', null)
+  const { runs, withdrawal, total } = await office.ask('cost', due, watch)
+  const dollars = (amount?: string | null) =>
+    amount ? formatMicros(microsOf(amount)) : 'An unknown sum'
   const lines = due.runs.map(
-    (it) => `${plural(it.payments, 'payment')} for ${describePeriod(it.period)}`,
+    (it, i) =>
+      `${dollars(runs[i])} in ${plural(it.payments, 'payment')} for ${describePeriod(it.period)}`,
   )
-  if (due.withdrawal) lines.push(`The withdrawal to ${getAddress(due.withdrawal.to)}`)
-  const question = ['Release these? None can be taken back afterwards.', ...lines].join('\n')
+  if (due.withdrawal)
+    lines.push(`${dollars(withdrawal)} in the withdrawal to ${getAddress(due.withdrawal.to)}`)
+  const what = total ? dollars(total) : 'these'
+  const question = [`Release ${what}? None can be taken back afterwards.`, ...lines].join('\n')
   if (lines.length > 0 && !confirm(question)) return UNCHANGED
   await office.ask('release', due, watch)
   return RELEASED
