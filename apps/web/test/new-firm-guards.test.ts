@@ -390,7 +390,7 @@ test('what is surely wrong in a pay file is refused, and what may be meant needs
       'sends',
       /2027-02-01 to 2027-02-28, in tax year 2027.*Gross pay\s\$24,000.50.*afterwards\s\$951,899.50/s,
     ],
-    [fileOf('bonus,hours,rate', ',160,25'), 'asks', 'The column "hours" is not used'],
+    [fileOf('bonus,hours,rate', ',160,25'), 'refuses', 'the column "hours" has "160"'],
     [fileOf('bonus,salary', ',2000'), 'refuses', 'has a salary of $4,000.00'],
     [fileOf('bonus', '', BORROWERS), 'asks', penniless.address],
     [fileOf('bonus', '15000'), 'asks', 'gets a bonus of $15,000.00'],
@@ -419,7 +419,7 @@ test('a hire file is held against the staff and the rates, and a workbook is rea
     [`salary\n${zeroAddress},100`, 'refuses', 'Nobody could ever open a payslip'],
     [`salary\n${firm},100`, 'refuses', 'Nobody could ever open a payslip'],
     [`salary\n${net.sample.payroll},100`, 'asks', 'a contract that is not a wallet'],
-    [`salary,advance cap\n${address},4000,500`, 'asks', 'The column "advance cap" is not used'],
+    [`salary,advance cap\n${address},4000,500`, 'refuses', 'the column "advance cap" has'],
     [`salary,limit\n${address},420,263.77`, 'refuses', 'the salary leaves only $263.76'],
     [`salary\n${ann.address},9999`, 'refuses', 'works here already, with a salary of $4,000.00'],
   ] as const

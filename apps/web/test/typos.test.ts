@@ -13,7 +13,7 @@ startForFile()
 test('a worker without gas claims the pay and the tokens that went to her address mistyped', async () => {
   const [clerk, ann] = [await foundFirm(somebody()), somebody()]
   const typed = ann.address.toLowerCase().replace(/.$/, (last) => (last === '0' ? '1' : '0'))
-  await clerk.run('hire rows.csv', 'address,salary', `${typed},4000`)
+  await clerk.run('hire rows.csv --accept no-checksum', 'address,salary', `${typed},4000`)
   await clerk.run('pay rows.csv --period 2027-01', 'address,bonus', `${typed},0`)
 
   const page = await enter((await pageOf(ann)).page, clerk.firm, 'worker')
@@ -22,7 +22,7 @@ test('a worker without gas claims the pay and the tokens that went to her addres
   expect(await act(page, 'Have you lost a key?', 'Take over')).toContain('is now yours')
   expect(await act(page, 'Pay to collect', 'Collect my pay')).toBe('$2,600.00 collected.')
 
-  await clerk.run(`withdraw 5 --reference gift --to ${typed}`)
+  await clerk.run(`withdraw 5 --reference gift --to ${getAddress(typed)}`)
   await page.getByText('Did somebody mistype your address?').click()
   await page.getByLabel('What they typed').fill(typed)
   expect(await act(page, MONEY, 'Claim')).toContain('is now yours')

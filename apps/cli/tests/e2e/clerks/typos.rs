@@ -14,7 +14,7 @@ async fn one_wrong_character_in_an_address_loses_no_money() {
     let typed = mistyped(desk.party("cy"));
     desk.write("cy.csv", format!("address,salary\n{typed},4000\n"));
     desk.write("cys-pay.csv", format!("address,bonus\n{typed},0\n"));
-    for line in ["fund 15000", "hire cy.csv", "pay cys-pay.csv --period 2027-01"] {
+    for line in ["fund 15000", "hire cy.csv --accept no-checksum", "pay cys-pay.csv --period 2027-01"] {
         desk.boss(line).await.succeeded();
     }
     // Cy has no gas, so the relayer sends all of this.
@@ -28,12 +28,14 @@ async fn one_wrong_character_in_an_address_loses_no_money() {
 
     let (court, boss) = (desk.party("court"), desk.party("boss"));
     let (typed, typed_firm) = (mistyped(court), mistyped(desk.payroll.parse().unwrap()));
+    // As a clerk gives it again after comparing it badly.
+    let compared: Address = typed.parse().unwrap();
     desk.net.fund(&[court]).await.unwrap();
     for line in [
-        &format!("payroll payees --state-to {typed}"),
+        &format!("payroll payees --state-to {compared}"),
         "payroll hire staff.csv",
         "payroll pay pay.csv --period 2027-01",
-        &format!("payroll withdraw 1 --reference a --to {typed}"),
+        &format!("payroll withdraw 1 --reference a --to {compared}"),
         "token deposit 20 --reference b",
         &format!("token send 20 --reference c --to {typed}"),
         &format!("token deposit 300 --reference d --to {typed_firm}"),
