@@ -54,8 +54,10 @@ pub(super) enum Role {
     Description,
     /// As in the list of the staff.
     Employment,
-    /// Of one of our own exports, in a file that has no use for it.
+    /// Of one of our own files or exports, in a file whose amounts it cannot change.
     Exported,
+    /// In a file that pays nothing, where only a zero is as its author means it.
+    Bonus,
     /// Numbers the lines.
     Counter,
     Ignored,
@@ -91,6 +93,9 @@ impl Role {
             {
                 Self::Exported
             }
+            // One file may serve to hire and to pay.
+            _ if kind.pays() && Field::Limit.is_called(&name) => Self::Exported,
+            _ if !kind.pays() && Field::Bonus.is_called(&name) => Self::Bonus,
             _ if name == "status" => Self::Employment,
             _ if header.is_empty() || is_among(&name, "# no row index") => Self::Counter,
             _ if is_among(&name, CURRENCIES) => Self::Currency,
@@ -183,6 +188,7 @@ impl<'a> Watch<'a> {
                 about.dates.extend(is_date.then(|| (dated, text.into())));
                 is_date
             }
+            Role::Bonus => cell.has_value() && on.notation.cents(text) == Some(Cents(0)),
             Role::Identifier => is_label() && !is_written_as_money(text),
             Role::Description => is_label() && on.notation.cents(text).is_none_or(|it| it.0 >= 100_000_000),
             Role::Employment => {

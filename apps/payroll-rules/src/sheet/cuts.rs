@@ -99,7 +99,11 @@ impl<'a> Seam<'a> {
                     Next::Amount
                 }
                 Role::Salary => Next::Amount,
-                Role::Ignored | Role::Unknown if has_numbers || is_figure(column + 1) => Next::Amount,
+                Role::Ignored | Role::Unknown | Role::Exported | Role::Bonus
+                    if has_numbers || is_figure(column + 1) =>
+                {
+                    Next::Amount
+                }
                 Role::Identifier | Role::Date(_) if has_numbers || !has_words => Next::Label,
                 _ => Next::Words,
             };

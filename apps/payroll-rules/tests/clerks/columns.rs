@@ -75,6 +75,13 @@ fn a_column_that_is_empty_or_only_describes_the_workers_passes() {
 }
 
 #[test]
+fn one_file_serves_to_hire_and_to_pay_unless_hiring_would_drop_a_bonus() {
+    pay("address,salary,limit,bonus\nANN,4000.00,100.00,5.00").is(Clean, "$4,005.00");
+    hire("address,salary,limit,bonus\nDEE,4000.00,100.00,0.00").is(Clean, "$4,000.00");
+    hire("address,salary,limit,bonus\nDEE,4000.00,100.00,5.00").is(Refused, "the column \"bonus\"");
+}
+
+#[test]
 fn our_own_exports_pass() {
     assert!(!pay("name,address,bonus\nAnn Oak,ANN,0.00").1.contains("not used"));
     let staff = "name,address,status,salary,limit\nAnn Oak,ANN,employed,4000.00,\nBob Elm,BOB,dismissed,,";

@@ -72,7 +72,7 @@ async fn nobody_is_paid_twice_through_a_kill_a_reorganization_and_two_clerks() {
     let rows: String = workers.map(|worker| format!("{worker},1000,1\n")).collect();
     desk.write("all.csv", format!("address,salary,bonus\n{rows}"));
     desk.boss("fund 1000000").await.succeeded();
-    desk.boss("hire all.csv --yes").await.succeeded();
+    desk.boss("hire all.csv --yes --ignore bonus").await.succeeded();
 
     let (rpc, boss) = (desk.net.watcher().rpc(), desk.party("boss"));
     let before = rpc.nonce(boss, Tag::Head).await.unwrap();
