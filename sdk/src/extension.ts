@@ -57,6 +57,7 @@ import { getTokenBalance, type TokenBalanceParameters } from './actions/token/ba
 import { type ClaimTokensParameters, claimTokens } from './actions/token/claim.ts'
 import { moveTokens } from './actions/token/move.ts'
 import type { MoveTokensParameters } from './actions/token/order.ts'
+import { type SetTokenReaderParameters, setTokenReader } from './actions/token/reader.ts'
 import { createToken, type Token, verifyToken } from './actions/token/token.ts'
 import { type Context, createContext, type VeilConfig } from './context.ts'
 import { untilHeadIsFinal } from './finality.ts'
@@ -107,6 +108,8 @@ export type VeilActions = {
   createToken: (parameters: { asset: Address }) => Promise<Token>
   /** Checks that a token runs this network's code, and names its asset. */
   verifyToken: (parameters: { address: Address }) => Promise<Token>
+  /** Names the plain key that reads a contract wallet's tokens, and has it granted what the wallet holds. */
+  setTokenReader: (parameters: SetTokenReaderParameters) => Promise<void>
   /** The account's balance in a final block, with its pending credits. It needs no gas. */
   getTokenBalance: (parameters: TokenBalanceParameters) => Promise<bigint>
   /** Wraps, transfers or unwraps, once for each reference, and returns once that is final. `fee` is what the asset kept of an unwrap, if anything. */
@@ -172,6 +175,7 @@ export function veilActions(config: VeilConfig) {
       getHandleStatus: waiting(getHandleStatus),
       createToken: onceVerified(createToken),
       verifyToken: onceVerified(verifyToken),
+      setTokenReader: waiting(setTokenReader),
       getTokenBalance: waiting(getTokenBalance),
       moveTokens: waiting(moveTokens),
       claimTokens: waiting(claimTokens),

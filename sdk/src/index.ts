@@ -27,10 +27,11 @@ export {
   shortfallOf,
   type Work,
 } from './actions/quotas.ts'
-export { isKeyless } from './actions/recipient.ts'
+export { hasKey, isKeyless } from './actions/recipient.ts'
 export type { TokenBalanceParameters } from './actions/token/balance.ts'
 export type { ClaimTokensParameters } from './actions/token/claim.ts'
 export type { MoveTokensParameters } from './actions/token/order.ts'
+export type { SetTokenReaderParameters } from './actions/token/reader.ts'
 export type { Token } from './actions/token/token.ts'
 export {
   type BlockId,

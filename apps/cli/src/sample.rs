@@ -17,7 +17,7 @@ use veilpay_node::{identity_file, whole_file};
 use veilpay_payroll::{self as old, Cents, Keys, Native, PayOptions, sheet::Layout};
 use veilpay_payroll_client::{Backing, Employer, Founding, Job, PayPeriod, Payday, abi::Rates};
 use veilpay_protocol::{Address, Identity};
-use veilpay_token::{Movement, TestDollars, Token};
+use veilpay_token::{Reference, TestDollars, Token};
 
 /// In the network's folder.
 pub const FOLDER: &str = "sample";
@@ -101,7 +101,7 @@ impl Sample {
     pub async fn hire(&self, employer: &Employer<Native>) -> Result<()> {
         let token = Token::open(&self.client, employer.firm().summary().await?.token).await?;
         let account = veilpay_token::Account::new(token, &self.watcher, self.employer_key.clone());
-        account.make(Movement::Wrap, employer.firm().address(), DEPOSIT_UNITS, "sample").await?;
+        account.deposit(employer.firm().address(), DEPOSIT_UNITS, Reference::Public("sample"), &[]).await?;
         let rows = Layout::default().newcomers(&self.write_hires()?)?.rows;
         let job = Job::Hire { rows, takes_back: false };
         tokio::try_join!(employer.take_deposits(), employer.apply(&job, |_| ()))?;

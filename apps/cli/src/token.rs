@@ -87,7 +87,7 @@ pub struct Order {
     /// In dollars, with up to six decimals
     #[arg(value_parser = units)]
     amount: u64,
-    /// Any text that you have not used before. A command that is run again with it moves nothing more. Its hash is public
+    /// Any text that you have not used before. A command that is run again with it moves nothing more
     #[arg(long, value_name = "TEXT")]
     reference: String,
     #[command(flatten)]

@@ -11,11 +11,13 @@ use veilpay_protocol::{Handle, Identity};
 
 use crate::abi::TestDollar::{allowanceCall, approveCall, balanceOfCall};
 use crate::abi::Token::{
-    AssetRefused, Frozen, Proof, SpendRequested, SupplyTooLarge, WrongAmountArrived, claimCall,
-    confidentialTransferCall, depositCall, depositorOfCall, feeOfCall, finalizeCall, formerUserOfCall,
-    isDepositedCall, movementOfCall, readerOfCall, showCreditsCall, showMovementCall, unwrapCall, wrapCall,
+    AssetRefused, Frozen, NotADepositor, Proof, SpendRequested, SupplyTooLarge, WrongAmountArrived,
+    claimCall, confidentialTransferCall, depositCall, depositorOfCall, feeOfCall, finalizeCall,
+    formerUserOfCall, isDepositedCall, movementOfCall, readerOfCall, showCreditsCall, showMovementCall,
+    spendOfCall, unwrapCall, wrapCall,
 };
-use crate::{Balance, Error, Relayer, Token, relayed};
+use crate::references::Keys;
+use crate::{Balance, Error, Reference, Relayer, Token, relayed};
 
 const AMOUNT_LIMBS: u8 = 8;
 /// A credit is dearer if another lands first, and so is work that the quota no longer covers.
@@ -58,7 +60,9 @@ pub struct Account {
 struct Attempt<'a> {
     account: &'a Account,
     movement: Movement,
-    key: B256,
+    /// With the account or firm whose secret keys it, unless `keys` is given from the start.
+    reference: (&'a str, Address),
+    keys: Option<Keys>,
     to: Address,
     amount: u64,
     /// For a firm's deposit: the other keys that may have made it.
@@ -67,6 +71,8 @@ struct Attempt<'a> {
     has_applied: bool,
     /// Something was sent that may yet move the money.
     is_open: bool,
+    /// Of the spends that it has asked for.
+    checks: Vec<B256>,
 }
 
 impl Account {
@@ -97,7 +103,7 @@ impl Account {
         self.token.balance_of(self.owner, &self.key).await
     }
 
-    /// It happens once for each `reference`, whose hash is public.
+    /// It happens once for each `reference`, which the ledger does not show.
     pub async fn make(
         &self,
         movement: Movement,
@@ -105,7 +111,8 @@ impl Account {
         amount: u64,
         reference: &str,
     ) -> Result<Outcome, Error> {
-        self.finish(self.attempt(movement, keccak256(reference), to, amount)).await
+        self.finish(Attempt { reference: (reference, self.owner), ..self.attempt(movement, to, amount) })
+            .await
     }
 
     /// A wrap for a firm, which happens once for each `reference` whether the owner or one of its `colleagues` makes it.
@@ -113,11 +120,15 @@ impl Account {
         &self,
         firm: Address,
         amount: u64,
-        reference: &str,
+        reference: Reference<'_>,
         colleagues: &[Address],
     ) -> Result<Outcome, Error> {
-        let wrap = self.attempt(Movement::Wrap, keccak256(reference), firm, amount);
-        self.finish(Attempt { colleagues: Some(colleagues), ..wrap }).await
+        let mut wrap = Attempt { colleagues: Some(colleagues), ..self.attempt(Movement::Wrap, firm, amount) };
+        match reference {
+            Reference::Secret(text) => wrap.reference = (text, firm),
+            Reference::Public(text) => wrap.keys = Some(Keys::public(keccak256(text))),
+        }
+        self.finish(wrap).await
     }
 
     /// Fetches all that `typed` holds for `to`, of which it is a mistyping. That is the owner, or a firm. Says whether
@@ -143,16 +154,18 @@ impl Account {
             .map_err(|_| Error::Unknown("time ran out".into()))?
     }
 
-    fn attempt(&self, movement: Movement, key: B256, to: Address, amount: u64) -> Attempt<'_> {
+    fn attempt(&self, movement: Movement, to: Address, amount: u64) -> Attempt<'_> {
         Attempt {
             account: self,
             movement,
-            key,
+            reference: ("", self.owner),
+            keys: None,
             to,
             amount,
             colleagues: None,
             has_applied: false,
             is_open: false,
+            checks: Vec::new(),
         }
     }
 
@@ -166,15 +179,34 @@ impl Account {
 
     /// Whether a movement of the owner, or of a key whose tokens it took over, is final under `reference`.
     pub async fn has_used(&self, reference: &str) -> Result<bool, Error> {
-        let call = movementOfCall { account: self.owner, key: keccak256(reference) };
-        Ok(self.token.read(&call, Tag::Finalized).await?.kind != 0
-            || self.former_user_of(call.key, Tag::Finalized).await?.is_some())
+        for key in self.final_keys(reference).await? {
+            let done = self.token.read(&movementOfCall { account: self.owner, key }, Tag::Finalized).await?;
+            if done.kind != 0 || self.former_user_of(key, Tag::Finalized).await?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// What the asset kept of the final withdrawal under `reference`.
     pub async fn fee_of(&self, reference: &str) -> Result<u64, Error> {
-        let call = feeOfCall { account: self.owner, key: keccak256(reference) };
-        self.token.read(&call, Tag::Finalized).await
+        let mut fee = 0;
+        for key in self.final_keys(reference).await? {
+            fee += self.token.read(&feeOfCall { account: self.owner, key }, Tag::Finalized).await?;
+        }
+        Ok(fee)
+    }
+
+    async fn final_keys(&self, reference: &str) -> Result<Vec<B256>, Error> {
+        self.token.check_version().await?;
+        let secrets = self.token.secrets(self.owner, Tag::Finalized).await?;
+        self.first_unread(&[]).await?;
+        Ok(self.token.keys(&self.key, &secrets, reference).await?.all())
+    }
+
+    /// Returns once the token keeps a secret for `keeper`, which this account may read.
+    async fn keep_secret(&self, keeper: Address) -> Result<(), Error> {
+        self.transact(self.own(data(self.token.offer_secret(keeper, self.owner).await?)).await?).await
     }
 
     async fn former_user_of(&self, key: B256, block: Tag) -> Result<Option<Address>, Error> {
@@ -231,12 +263,11 @@ impl Attempt<'_> {
         loop {
             sender.wait_for_earlier().await?;
             let block = token.client.rpc().header(Tag::Finalized).await?.tag();
-            let is_done = match self.is_done(block).await {
+            match self.outcome(block).await {
+                Ok(Some(outcome)) => return Ok(outcome),
+                Ok(None) => {}
                 Err(Error::Client(ClientError::Ledger(RpcError::Missing))) => continue,
-                found => found?,
-            };
-            if is_done {
-                return Ok(if self.is_open { Outcome::Done } else { Outcome::DoneBefore });
+                Err(error) => return Err(error),
             }
             if !self.is_open && !token.can_reach(self.movement, self.to).await? {
                 return Err(Error::InvalidRecipient(self.to));
@@ -252,10 +283,58 @@ impl Attempt<'_> {
         }
     }
 
-    async fn is_done(&mut self, block: Tag) -> Result<bool, Error> {
-        let Self { account, key, to, amount, colleagues, .. } = *self;
+    async fn outcome(&mut self, block: Tag) -> Result<Option<Outcome>, Error> {
+        for key in self.find_keys(block).await? {
+            if self.is_done(key, block).await? {
+                return Ok(Some(if self.has_moved(block).await? {
+                    Outcome::Done
+                } else {
+                    Outcome::DoneBefore
+                }));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn find_keys(&mut self, block: Tag) -> Result<Vec<B256>, Error> {
+        if let Some(keys) = self.keys.as_ref().filter(|it| it.present.is_some()) {
+            return Ok(keys.all());
+        }
+        let (account @ Account { token, owner, key: reader, .. }, (text, keeper)) =
+            (self.account, self.reference);
+        let secrets = token.secrets(keeper, block).await?;
+        account.first_unread(&[]).await?;
+        // Another officer has given the firm its secret.
+        if keeper != *owner && token.first_unread(reader.address(), &secrets[0]).await?.is_some() {
+            account.keep_secret(keeper).await?;
+        }
+        Ok(self.keys.insert(token.keys(reader, &secrets, text).await?).all())
+    }
+
+    /// Without one it has a secret kept, and the step is to be decided again. Nothing is sent for a movement that is refused.
+    async fn present_key(&self) -> Result<Option<B256>, Error> {
+        let key = self.keys.as_ref().and_then(|it| it.present);
+        if key.is_none() {
+            self.account.keep_secret(self.reference.1).await?;
+        }
+        Ok(key)
+    }
+
+    /// Whether the movement that took effect is this attempt's. The token keeps a spend that lost to another process's.
+    async fn has_moved(&self, block: Tag) -> Result<bool, Error> {
+        let Account { token, owner, .. } = self.account;
+        for &check in &self.checks {
+            if token.read(&spendOfCall { account: *owner, check }, block).await?.movement.kind == 0 {
+                return Ok(true);
+            }
+        }
+        Ok(self.movement == Movement::Wrap && self.is_open)
+    }
+
+    async fn is_done(&mut self, key: B256, block: Tag) -> Result<bool, Error> {
+        let Self { account, to, amount, colleagues, .. } = *self;
         for &sender in [account.owner].iter().chain(colleagues.unwrap_or_default()) {
-            if self.is_done_by(sender, block).await? {
+            if self.is_done_by(sender, key, block).await? {
                 return Ok(true);
             }
         }
@@ -271,17 +350,17 @@ impl Attempt<'_> {
         }
         // It may have become a colleague only after this attempt began.
         let officer = account.token.read(&depositorOfCall { firm: to, key }, block).await?;
-        Ok(!officer.is_zero() && self.is_done_by(officer, block).await?)
+        Ok(!officer.is_zero() && self.is_done_by(officer, key, block).await?)
     }
 
-    async fn is_done_by(&mut self, sender: Address, block: Tag) -> Result<bool, Error> {
+    async fn is_done_by(&mut self, sender: Address, key: B256, block: Tag) -> Result<bool, Error> {
         let account @ Account { token, owner, key: reader, .. } = self.account;
-        let done = token.read(&movementOfCall { account: sender, key: self.key }, block).await?;
+        let done = token.read(&movementOfCall { account: sender, key }, block).await?;
         let amount = match done.kind {
             0 => return Ok(false),
             kind if kind == Movement::Transfer as u8 && sender == *owner => {
                 if account.first_unread(&[Handle(done.amount)]).await?.is_some() {
-                    let call = showMovementCall { account: sender, key: self.key };
+                    let call = showMovementCall { account: sender, key };
                     account.transact(account.own(data(call)).await?).await?;
                 }
                 token.open_each(reader, &[Handle(done.amount)]).await?[0]
@@ -296,13 +375,14 @@ impl Attempt<'_> {
     }
 
     async fn wrap(&mut self, block: Tag) -> Result<(), Error> {
-        let Self { account, key, to, amount, .. } = *self;
+        let Self { account, to, amount, .. } = *self;
         let (rpc, owner) = (account.sender.rpc(), account.owner);
         let (asset, spender) = (account.token.asset(), account.token.address());
         let has = rpc.call(asset, &balanceOfCall { account: owner }, block).await?.saturating_to();
         if has < amount {
             return Err(Error::TooLittle { has });
         }
+        let Some(key) = self.present_key().await? else { return Ok(()) };
         let mut nonce = rpc.nonce(owner, Tag::Head).await?;
         let allowed = rpc.call(asset, &allowanceCall { owner, spender }, Tag::Head).await?;
         if allowed < U256::from(amount) {
@@ -369,6 +449,7 @@ impl Attempt<'_> {
         if has < amount {
             return Err(Error::TooLittle { has });
         }
+        let Some(key) = self.present_key().await? else { return Ok(()) };
         let is_short = at_hand < amount;
         if let Some(call) = held.application(&credits)
             && (is_short || !self.has_applied)
@@ -380,16 +461,16 @@ impl Attempt<'_> {
         let balance = balance.ok_or(Error::TooLittle { has })?;
         if is_short {
             // The balance is too wide for another credit, and a spend of nothing leaves a fresh one.
-            let key = keccak256([self.key, balance.handle.0].concat());
-            return account.attempt(Movement::Unwrap, key, *owner, 0).prove(&balance).await;
+            let key = keccak256([key, balance.handle.0].concat());
+            return account.attempt(Movement::Unwrap, *owner, 0).prove(key, &balance).await;
         }
-        self.prove(&balance).await
+        self.prove(key, &balance).await
     }
 
     /// Asks for the spend, and finalizes it.
-    async fn prove(&mut self, balance: &Opened) -> Result<(), Error> {
+    async fn prove(&mut self, key: B256, balance: &Opened) -> Result<(), Error> {
         let account @ Account { token, owner, .. } = self.account;
-        let request = account.own(self.request(balance).await?).await?;
+        let request = account.own(self.request(key, balance).await?).await?;
         let logs = if let Some(relay) = &account.relayer {
             // A relayer that turns it down could still send it.
             self.is_open = true;
@@ -402,6 +483,7 @@ impl Attempt<'_> {
         let logs = logs.iter().filter(|log| log.address == token.address());
         let mut checks = logs.filter_map(|log| SpendRequested::decode_log_data(log).ok());
         let check = Handle(checks.next().expect("a spend logs its check").check);
+        self.checks.push(check.0);
         let signatures =
             token.client.decrypt_public(&[check]).timeout(token.timeout).await?.signatures.remove(0);
         let call = finalizeCall { from: *owner, check: check.0, signatures };
@@ -409,8 +491,8 @@ impl Attempt<'_> {
         account.transact(account.own(data(call)).await?).await
     }
 
-    async fn request(&self, balance: &Opened) -> Result<Bytes, Error> {
-        let Self { account, key, to, amount, movement, .. } = *self;
+    async fn request(&self, key: B256, balance: &Opened) -> Result<Bytes, Error> {
+        let Self { account, to, amount, movement, .. } = *self;
         let (client, token, owner) = (&account.token.client, account.token.address(), account.owner);
         let witness = client.encrypt_witness(balance, amount, &account.token.app, owner).await?;
         let proof = Proof { balance: balance.handle.0, rest: witness.value, carries: witness.carries };
@@ -434,6 +516,7 @@ fn is_overtaken(error: &Error) -> bool {
             !(revert.is::<AssetRefused>()
                 || revert.is::<Frozen>()
                 || revert.is::<WrongAmountArrived>()
+                || revert.is::<NotADepositor>()
                 || revert.is::<SupplyTooLarge>())
         }
         Error::Client(ClientError::Denied | ClientError::Ledger(RpcError::Missing)) => true,

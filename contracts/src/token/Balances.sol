@@ -7,6 +7,11 @@ import {IERC20} from "./Assets.sol";
 import {Lineage} from "./Lineage.sol";
 import {QuotaReserve} from "./QuotaReserve.sol";
 
+/// @notice A firm, as a deposit sees it.
+interface IDepositors {
+    function isDepositor(address key) external view returns (bool);
+}
+
 /// @title All that a token stores, and what its parts share
 /// @dev A later release only appends to these variables.
 abstract contract Balances {
@@ -32,6 +37,12 @@ abstract contract Balances {
         eint balance;
         eint rest;
         uint64 expiresAt;
+    }
+
+    struct Secret {
+        eint[2] halves;
+        /// @dev The block, or zero.
+        uint256 keptAt;
     }
 
     /// @dev So many credits are applied, shown or taken in one call, within what a relayer pays for.
@@ -70,6 +81,9 @@ abstract contract Balances {
     mapping(address key => address) public dedicatedTo;
     /// @notice The key that is granted an account's values too, or zero. It moves nothing.
     mapping(address account => address) public readerOf;
+    mapping(address account => Secret) internal _secrets;
+    /// @notice The time at which a movement took effect. Zero for one under earlier code.
+    mapping(address account => mapping(bytes32 key => uint256)) public movedAt;
 
     /// @dev For whom the token is calling itself.
     address internal transient _signer;
@@ -89,6 +103,11 @@ abstract contract Balances {
 
     function _isFirm(address account) internal view returns (bool) {
         return Proxies.isGenuine(account, _registry, Proxies.ownReleases(), "payroll");
+    }
+
+    /// @dev Whether `key` is or was an officer of a firm.
+    function _isDepositor(address firm, address key) internal view returns (bool) {
+        return firm.code.length != 0 && _isFirm(firm) && IDepositors(firm).isDepositor(key);
     }
 
     function _owner() internal view returns (address owner) {

@@ -4,13 +4,13 @@ pragma solidity ^0.8.28;
 import {eint} from "../Veil.sol";
 import {Signatures} from "../lib/Signatures.sol";
 import {Typos} from "../lib/Typos.sol";
-import {Balances} from "./Balances.sol";
 import {Lineage} from "./Lineage.sol";
+import {References} from "./References.sol";
 
 /// @title Who reads for an account, and handing tokens from one address to another without a spend
 /// @notice A spend's proof needs the balance, and a contract wallet cannot sign a request to decrypt.
 /// So it names a plain key as its reader, and another whenever it likes.
-abstract contract Keys is Balances {
+abstract contract Keys is References {
     using Lineage for Lineage.Former[];
 
     /// @dev Fewer than are applied, since each is stored and granted anew.
@@ -110,19 +110,22 @@ abstract contract Keys is Balances {
     function _isKeysCall(bytes4 selector) internal pure returns (bool) {
         return selector == this.claim.selector || selector == this.setReader.selector
             || selector == this.showCredits.selector || selector == this.showMovement.selector
-            || selector == this.dedicate.selector || selector == this.moveToWallet.selector;
+            || selector == this.dedicate.selector || selector == this.moveToWallet.selector
+            || selector == this.keepSecret.selector;
     }
 
     function _setReader(address account, address reader) private {
         require(dedicatedTo[reader] == address(0), InvalidReader(reader));
         (readerOf[account], activeAt[account]) = (reader, block.number);
         _showReader(confidentialBalanceOf[account], account);
+        _showSecrets(account);
         emit ReaderNamed(account, reader);
     }
 
     function _succeed(address from, address to, uint256 end) private returns (uint256) {
         _formers[to].inherit(from, _formers[from]);
         _wasHandedOver[from] = true;
+        _showSecrets(to);
         return end == 0 ? 0 : _handOver(from, to, end);
     }
 

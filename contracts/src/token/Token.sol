@@ -13,11 +13,6 @@ import {QuotaReserve} from "./QuotaReserve.sol";
 /// @dev The largest bound of one credit. It always fits into a balance that was just spent from.
 uint256 constant MAX_CREDIT_BOUND = 2 ** 36;
 
-/// @notice A firm, as a deposit sees it.
-interface IDepositors {
-    function isDepositor(address key) external view returns (bool);
-}
-
 /// @title An ERC-20 with encrypted balances and transfers
 /// @notice It runs behind a `Proxy` for the name "token". An account has an available balance, which
 /// only its owner changes, and pending credits, to which anyone adds. So nobody can make another's
@@ -95,9 +90,7 @@ contract Token is Keys, Upgradeable {
     function deposit(bytes32 key, address to, uint64 amount) external {
         require(!isDeposited[to][key][amount] && depositorOf[to][key] == address(0), KeyUsed());
         isDeposited[to][key][amount] = true;
-        if (to.code.length != 0 && _isFirm(to) && IDepositors(to).isDepositor(msg.sender)) {
-            depositorOf[to][key] = msg.sender;
-        }
+        if (_isDepositor(to, msg.sender)) depositorOf[to][key] = msg.sender;
         wrap(key, to, amount);
     }
 
@@ -313,7 +306,7 @@ contract Token is Keys, Upgradeable {
     }
 
     function _record(address account, bytes32 key, Movement memory movement) private {
-        _done[account][key] = movement;
+        (_done[account][key], movedAt[account][key]) = (movement, block.timestamp);
         activeAt[account] = block.number;
         if (_wasHandedOver[account]) _lateAt[account][key] = block.number;
     }

@@ -7,7 +7,7 @@ import { type Handle, shapeOf } from '../handle.ts'
 import { isRevert } from '../verdict.ts'
 
 // As in Token.sol.
-const CREDITS_PER_CALL = 32
+export const CREDITS_PER_CALL = 32
 const BALANCE_BOUND = 1n << 37n
 /** That of a balance which a spend has left, and the most that wraps add. */
 const FRESH_BOUND = 255n

@@ -11,7 +11,6 @@ const WRAP = 1
 type Deposit = {
   token: { address: Address }
   kind: string
-  key: Hex
   to: Address
   amount: bigint
   colleagues?: readonly Address[]
@@ -20,7 +19,8 @@ type Deposit = {
 /** What somebody else has used its reference for, if anything. */
 export async function depositByAnother(
   ledger: Client,
-  { token: { address }, kind, key, to, amount, colleagues }: Deposit,
+  { token: { address }, kind, to, amount, colleagues }: Deposit,
+  key: Hex,
   blockHash: Hash,
 ): Promise<'same' | 'other' | undefined> {
   if (kind !== 'wrap' || !colleagues) return undefined

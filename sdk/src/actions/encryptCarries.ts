@@ -1,4 +1,4 @@
-import type { Hex } from 'viem'
+import type { Address, Hex } from 'viem'
 import { parseAccount } from 'viem/utils'
 import { carryInputs, valueOfLimbs } from '../cipher/carries.ts'
 import type { Context } from '../context.ts'
@@ -11,8 +11,10 @@ import { type DecryptParameters, decryptLimbs } from './decrypt.ts'
 import { encryptInput } from './encryptInput.ts'
 
 export type EncryptCarriesParameters = DecryptParameters & {
-  /** The contract that will call `Veil.normalize`. The account that reads must also call it. */
+  /** The contract that will call `Veil.normalize`. */
   app: App
+  /** Who will call it. The account that reads by default. */
+  sender?: Address
 }
 
 /** The inputs hide the parts of this one sum, and of no other. */
@@ -64,21 +66,22 @@ export async function encryptWitness(
 /** Gives the handles' limbs, and the way to encrypt what follows from them. */
 async function openFor(
   context: Context,
-  { app, account = context.client.account, ...reading }: EncryptCarriesParameters,
+  { app, account = context.client.account, sender, ...reading }: EncryptCarriesParameters,
   wait: Wait,
 ) {
   if (!account) throw new AccountRequiredError()
-  const sender = parseAccount(account).address
+  const reader = parseAccount(account).address
   // Carries say much about a value, so they go only to an app that holds it already. The ledger does
   // not show what is in a kept list, but an app that granted a value has held it.
   const verify = async (handle: Handle) => {
     const list = [...(reading.grants ?? []), reading.handles].find((list) => list.includes(handle))
-    if (!list || !(await hasGranted(context, app, sender, list)))
+    if (!list || !(await hasGranted(context, app, reader, list)))
       await verifyHolding(context, { app, handle })
   }
   await wait.forLedger(() => Promise.all(reading.handles.map(verify)))
   const opened = await decryptLimbs(context, { ...reading, account }, wait, 'none')
   const encrypt = async (value: bigint, limbs: number) =>
-    (await encryptInput(context, { app: app.address, sender, value, limbs })).input
+    (await encryptInput(context, { app: app.address, sender: sender ?? reader, value, limbs }))
+      .input
   return { opened, encrypt }
 }

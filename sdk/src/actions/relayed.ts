@@ -14,6 +14,7 @@ import { tokenAbi } from '../artifacts.ts'
 import { getLedgerTime, readNewest } from '../blocks.ts'
 import type { Context } from '../context.ts'
 import { decryptionDomain } from '../network.ts'
+import { hasKey } from './recipient.ts'
 
 /** Has this calldata sent to the token. It gives the transaction's hash, or nothing if the token refused. */
 export type Relay = (data: Hex) => Promise<Hash | undefined>
@@ -55,8 +56,9 @@ export async function signCall(
     primaryType: 'TokenCall',
     message: { signer, call, nonce, expiresAt },
   })
-  // Some hardware wallets end a signature in 0 or 1, where contracts expect 27 or 28.
-  const signature = serializeSignature(parseSignature(given))
+  // Some hardware wallets end a signature in 0 or 1, where contracts expect 27 or 28. A contract's own may mean that.
+  const isBare = /^0x.{128}0[01]$/.test(given) && (await hasKey(ledger, signer))
+  const signature = isBare ? serializeSignature(parseSignature(given)) : given
   const args = [signer, call, expiresAt, signature] as const
   return encodeFunctionData({ abi: tokenAbi, functionName: 'relay', args })
 }

@@ -8,7 +8,7 @@ use veilpay_payroll_client::{
     abi::Contract::{self, ContractErrors as Refusal},
 };
 use veilpay_protocol::Address;
-use veilpay_token::{Account, Outcome, Token};
+use veilpay_token::{Account, Outcome, Reference, Token};
 
 use super::{
     command::PayeeArgs,
@@ -86,7 +86,8 @@ impl Office<'_> {
         let watcher = Watcher::start(client.rpc().clone()).await.map_err(HostError::from)?;
         let account = Account::new(token, &watcher, party.identity()?);
         self.employer.note_depositor(party.identity()?.address()).await?;
-        let outcome = account.deposit(firm, amount, &once, &colleagues).await.map_err(of_token)?;
+        let once = if reference.is_empty() { Reference::Public(&once) } else { Reference::Secret(&once) };
+        let outcome = account.deposit(firm, amount, once, &colleagues).await.map_err(of_token)?;
         self.employer.take_deposits().await.map_err(|error| {
             Exit::Unknown.because(format!(
                 "the firm has the money, but perhaps not in its treasury yet ({error}). Run the same command again"

@@ -63,7 +63,7 @@ impl<H: Host> Employer<H> {
                 unused => unused?,
             };
         }
-        // Its hash is public, so it may hold nothing that the deposit does not show anyway.
+        // Without a reference it holds nothing that the deposit does not show anyway, and needs no secret.
         let text = match reference {
             "" => format!("deposit of {amount} at {to}"),
             _ => format!("deposit at {to}: {reference}"),

@@ -1,51 +1,62 @@
 /** What an account holds in a token, as of a final block. */
 
-import { erc20Abi, type Hex, zeroAddress, zeroHash } from 'viem'
-import { getCode, readContract } from 'viem/actions'
+import {
+  type Account,
+  type Address,
+  erc20Abi,
+  type Hash,
+  type Hex,
+  zeroAddress,
+  zeroHash,
+} from 'viem'
+import { readContract } from 'viem/actions'
 import { tokenAbi } from '../../artifacts.ts'
-import { getNewestBlock, readNewest, untilFound } from '../../blocks.ts'
+import { getNewestBlock, untilFound } from '../../blocks.ts'
 import type { Context } from '../../context.ts'
-import { untilHeadIsFinal } from '../../finality.ts'
-import { refuseStaleLedger } from '../../freshness.ts'
 import type { Wait, WaitOptions } from '../../gateway/wait.ts'
 import type { Handle } from '../../handle.ts'
 import { sum } from '../../lists.ts'
 import { isRevert } from '../../verdict.ts'
 import { readPending } from '../credits.ts'
-import { decrypt } from '../decrypt.ts'
+import { type DecryptParameters, decrypt } from '../decrypt.ts'
+import { checkReader } from './reader.ts'
 import { ownerOf } from './send.ts'
-import type { Token } from './token.ts'
+import { type Token, untilItIsFinal } from './token.ts'
 
-export type TokenBalanceParameters = WaitOptions & { token: Token }
+export type TokenBalanceParameters = WaitOptions &
+  Pick<DecryptParameters, 'onValues'> & {
+    token: Token
+    /** For a contract wallet: the key that it has named with `setTokenReader`. */
+    reader?: Account
+    /** More values that the token has granted, to open under the same signature. `onValues` gets them. */
+    alongside?: readonly Handle[]
+  }
 
 export async function getTokenBalance(
   context: Context,
-  { token }: TokenBalanceParameters,
+  { token, reader, alongside = [], onValues }: TokenBalanceParameters,
   wait: Wait,
 ): Promise<bigint> {
   await untilItIsFinal(context, token, wait)
-  const { available, pending } = await wait.forLedger(() => finalState(context, token, zeroHash))
-  return pending.deposited + sum(await open(context, [...available, ...pending.credits], wait))
-}
-
-/** A token that was only just created is in no final block yet. */
-export async function untilItIsFinal({ ledger, network }: Context, { address }: Token, wait: Wait) {
-  await wait.forLedger(() => refuseStaleLedger(ledger, network))
-  const code = () =>
-    readNewest(ledger, 'finalized', (block) => getCode(ledger, { address, ...block }))
-  while (!(await wait.forLedger(code))) await wait.until(untilHeadIsFinal(ledger, wait.signal))
+  const { available, pending } = await wait.forLedger(() => finalState(context, token))
+  const held = [...available, ...pending.credits]
+  if (reader || held.length > 0) await wait.forLedger(() => checkReader(context, token, reader))
+  const handles = [...held, ...alongside]
+  const values = await open(context, { handles, account: reader, onValues }, wait)
+  return pending.deposited + sum(values.slice(0, held.length))
 }
 
 export type State = Awaited<ReturnType<typeof finalState>>
 
+type Wanted = { key?: Hex; owner?: Address; blockHash?: Hash }
+
 export async function finalState(
   context: Context,
   { address, asset }: Token,
-  key: Hex,
-  owner = ownerOf(context).address,
+  { key = zeroHash, owner = ownerOf(context).address, blockHash }: Wanted = {},
 ) {
   const { ledger } = context
-  const { hash: blockHash } = await getNewestBlock(ledger, 'finalized')
+  blockHash ??= (await getNewestBlock(ledger, 'finalized')).hash
   const token = { address, abi: tokenAbi, blockHash }
   const erc20 = { address: asset, abi: erc20Abi, blockHash }
   const [balance, pending, done, fee, formerUser, plain, allowed] = await untilFound(() =>
@@ -82,7 +93,7 @@ const unlessReleased =
     isRevert(error) ? value : Promise.reject(error)
 
 /** The token grants each value by itself. */
-export async function open(context: Context, handles: readonly Handle[], wait: Wait) {
-  if (handles.length === 0) return []
-  return decrypt(context, { handles, grants: handles.map((handle) => [handle]) }, wait)
+export async function open(context: Context, read: DecryptParameters, wait: Wait) {
+  if (read.handles.length === 0) return []
+  return decrypt(context, { ...read, grants: read.handles.map((handle) => [handle]) }, wait)
 }

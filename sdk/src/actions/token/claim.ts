@@ -1,4 +1,4 @@
-import { type Address, zeroHash } from 'viem'
+import type { Address } from 'viem'
 import type { Context } from '../../context.ts'
 import { TokenRefusedError, TransactionUnknownError } from '../../errors.ts'
 import { untilHeadIsFinal } from '../../finality.ts'
@@ -24,20 +24,20 @@ export async function claimTokens(
   { token, typed, relay, to = ownerOf(context).address }: ClaimTokensParameters,
   wait: Wait,
 ): Promise<boolean> {
+  await wait.forLedger(() => checkVersion(context, token))
   if (!(await wait.forLedger(() => canReach(context, token, { to, isAsset: false }))))
     throw new TokenRefusedError(`whatever is sent to ${to} would be lost`)
-  await wait.forLedger(() => checkVersion(context, token))
   const { available, pending } = await wait.forLedger(() =>
-    finalState(context, token, zeroHash, typed),
+    finalState(context, token, { owner: typed }),
   )
   const end = Math.max(pending.credits.length, available.length, pending.deposited ? 1 : 0)
   // The oldest first, since a stranger can only add to the end.
   for (let done = 0; done < end; done += CREDITS_PER_CLAIM) {
     const args = [typed, to, BigInt(done + CREDITS_PER_CLAIM)]
-    await send(context, token.address, 'claim', args, wait, undefined, relay)
+    await send(context, token.address, 'claim', args, wait, { relay })
     await wait.forChain(untilHeadIsFinal(context.ledger, wait.signal))
   }
-  const left = await wait.forLedger(() => finalState(context, token, zeroHash, typed))
+  const left = await wait.forLedger(() => finalState(context, token, { owner: typed }))
   if (left.available.length + left.pending.credits.length > 0 || left.pending.deposited)
     throw new TransactionUnknownError('some is left, so claim again')
   return end > 0

@@ -1,6 +1,6 @@
 /** A movement of tokens, as its owner asks for it. */
 
-import type { Address, Hex } from 'viem'
+import type { Account, Address, Hex } from 'viem'
 import type { WaitOptions } from '../../gateway/wait.ts'
 import type { Relay } from '../relayed.ts'
 import type { Token } from './token.ts'
@@ -15,8 +15,16 @@ export type MoveTokensParameters = WaitOptions & {
   amount: bigint
   /** The client's account by default. */
   to?: Address
-  /** Any text. A movement happens once for each, so it is safe to repeat. Its hash is public. */
+  /** Any text. A movement happens once for each, so it is safe to repeat. */
   reference: string
+  /**
+   * Whose secret hides the reference on the ledger: the account's, or that of the firm which an officer deposits
+   * into. With `nobody` its plain hash is public, which saves a transaction once, and a signature. That is the
+   * default with `colleagues`, who need have no secret in common.
+   */
+  keyedBy?: 'account' | 'firm' | 'nobody'
+  /** For a contract wallet: the key that it has named with `setTokenReader`. */
+  reader?: Account
   /** With one, a transfer or an unwrap needs no gas: the account only signs. */
   relay?: Relay
   /**
@@ -26,8 +34,7 @@ export type MoveTokensParameters = WaitOptions & {
   colleagues?: readonly Address[]
 }
 
-export type Order = Required<Pick<MoveTokensParameters, 'token' | 'kind' | 'amount' | 'to'>> & {
-  key: Hex
-  relay?: Relay
-  colleagues?: readonly Address[]
-}
+export type Order = MoveTokensParameters & Required<Pick<MoveTokensParameters, 'to' | 'keyedBy'>>
+
+/** With its idempotency key. It has none until the token keeps its secret. */
+export type KeyedOrder = Order & { key?: Hex }

@@ -26,6 +26,7 @@ import {
   TransactionUnknownError,
 } from '../../errors.ts'
 import type { Wait } from '../../gateway/wait.ts'
+import type { Handle } from '../../handle.ts'
 import { waitForReceipt } from '../../receipts.ts'
 import { type Send, transact } from '../../transact.ts'
 import { isRevert } from '../../verdict.ts'
@@ -40,6 +41,17 @@ export type Sent = {
   count: number
   /** Pending credits were taken in. */
   hasApplied?: boolean
+  /** Of the spends that were asked for. */
+  checks?: Handle[]
+  /** A wrap was sent, and is not known to have failed. */
+  hasWrapped?: boolean
+}
+
+type How = {
+  sent?: Sent
+  relay?: Relay
+  /** Signs a relayed call that anyone may make, in the owner's place. */
+  signer?: Account
 }
 
 export async function send(
@@ -48,8 +60,7 @@ export async function send(
   functionName: string,
   args: readonly unknown[],
   wait: Wait,
-  sent: Sent = { count: 0 },
-  relay?: Relay,
+  { sent = { count: 0 }, relay, signer }: How = {},
 ) {
   const { client, ledger } = context
   // Without its result, since some assets give none.
@@ -67,7 +78,7 @@ export async function send(
         isRevert(error) ? false : Promise.reject(error),
       )
     if (functionName !== 'finalize' || !(await wait.forLedger(byAnyone)))
-      data = await wait.forWallet(signCall(context, call.account, address, data))
+      data = await wait.forWallet(signCall(context, signer ?? call.account, address, data))
     // A relayer that turns it down could still send it.
     sent.count++
     const hash = await wait.forChain(relay(data))
@@ -106,7 +117,11 @@ export function isOvertaken(error: unknown) {
     error instanceof BaseError &&
     error.walk((cause) => cause instanceof ContractFunctionRevertedError)
   if (!(revert instanceof ContractFunctionRevertedError)) return false
-  return !['AssetRefused', 'WrongAmountArrived', 'SupplyTooLarge'].includes(
-    revert.data?.errorName ?? '',
-  )
+  return ![
+    'AssetRefused',
+    'WrongAmountArrived',
+    'SupplyTooLarge',
+    'Frozen',
+    'NotADepositor',
+  ].includes(revert.data?.errorName ?? '')
 }

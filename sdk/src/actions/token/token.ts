@@ -9,6 +9,9 @@ import { appRegistryAbi, platform, tokenAbi } from '../../artifacts.ts'
 import { readLasting, readNewest } from '../../blocks.ts'
 import type { Context } from '../../context.ts'
 import { TokenRefusedError, UnverifiedAppError } from '../../errors.ts'
+import { untilHeadIsFinal } from '../../finality.ts'
+import { refuseStaleLedger } from '../../freshness.ts'
+import type { Wait } from '../../gateway/wait.ts'
 import { codeHashOf, codeName } from '../../platform.ts'
 import { isRevert } from '../../verdict.ts'
 import { type App, deployApp, verifyApp } from '../apps.ts'
@@ -42,6 +45,14 @@ export async function verifyToken(
     readContract(ledger, { address, abi: tokenAbi, functionName: 'asset', ...block }),
   )
   return { ...app, asset }
+}
+
+/** A token that was only just created is in no final block yet. */
+export async function untilItIsFinal({ ledger, network }: Context, { address }: Token, wait: Wait) {
+  await wait.forLedger(() => refuseStaleLedger(ledger, network))
+  const code = () =>
+    readNewest(ledger, 'finalized', (block) => getCode(ledger, { address, ...block }))
+  while (!(await wait.forLedger(code))) await wait.until(untilHeadIsFinal(ledger, wait.signal))
 }
 
 /** Fails while the network runs an earlier release's code, which is only read. */
