@@ -31,6 +31,8 @@ pub(crate) enum Request {
     Keys(#[ts(as = "Hex")] Address),
     /// The address that was hired in place of this one, if it was mistyped.
     Mistyped(#[ts(as = "Hex")] Address),
+    /// The keys of the workers that name this address as their spare.
+    SpareFor(#[ts(as = "Hex")] Address),
     /// Each run that the sender may audit, with the block of its latest grant.
     Granted(()),
     Audit(u32),
@@ -55,6 +57,7 @@ pub(crate) enum Answer {
     Unpaid(Unpaid),
     Keys(Option<Keys>),
     Mistyped(#[ts(as = "Option<Hex>")] Option<Address>),
+    SpareFor(#[ts(as = "Vec<Hex>")] Vec<Address>),
     Granted(Vec<(u32, u64)>),
     Audit(Totals),
     Taxes(Taxes),
@@ -161,6 +164,7 @@ pub async fn as_anyone(page: Page, firm: String, request: String) -> Json {
             }
         },
         Request::Mistyped(key) => Answer::Mistyped(firm.mistyped(key).await?),
+        Request::SpareFor(key) => Answer::SpareFor(firm.spare_for(key).await?),
         Request::Granted(()) => Answer::Granted(granted(&page, &firm).await?),
         Request::Audit(run) => Answer::Audit(firm.audit(sender, run).await?),
         Request::Taxes(worker, year) => Answer::Taxes(firm.taxes(sender, worker, year).await?),

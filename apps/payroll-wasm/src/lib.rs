@@ -15,10 +15,7 @@ mod worker;
 
 use serde::Serialize;
 use serde_json::from_str;
-use veilpay_payroll_rules::{
-    self as rules,
-    sheet::{self, Layout},
-};
+use veilpay_payroll_rules::sheet::{self, Layout};
 use wasm_bindgen::prelude::*;
 
 type Json = Result<String, JsError>;
@@ -37,10 +34,4 @@ pub fn outline(file: &[u8], layout: &str) -> Json {
 #[wasm_bindgen]
 pub fn max_bytes() -> usize {
     sheet::MAX_BYTES
-}
-
-/// See [`rules::is_contract`].
-#[wasm_bindgen]
-pub fn is_contract(code: &[u8]) -> bool {
-    rules::is_contract(code)
 }

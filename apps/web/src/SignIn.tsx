@@ -1,5 +1,6 @@
 import type { ComponentChildren, ComponentType } from 'preact'
 import { useEffect, useState } from 'preact/hooks'
+import { forgetReader } from './firm/keptReader.ts'
 import type { CreateProps } from './firm/office/CreateCard.tsx'
 import { parseAddress, shortHex } from './format.ts'
 import { recall, remember } from './reload.ts'
@@ -19,6 +20,9 @@ type Props = {
   Create?: ComponentType<CreateProps>
   children: (session: Session) => ComponentChildren
 }
+
+const FORGET =
+  'This browser keeps a key that reads your figures, so whoever uses it next could read them. Delete that key, and sign out? Your next sign-in names a new one.'
 
 /** Shows `children` once somebody has signed in. Signing out drops all that was decrypted. */
 export function SignIn({ site, title, accounts, Create, children }: Props) {
@@ -43,6 +47,13 @@ export function SignIn({ site, title, accounts, Create, children }: Props) {
   const signOut = () => {
     remember(title)
     signIn.reset()
+  }
+  const forget = async ({ address, ledger, reader }: Session) => {
+    const gas = reader && (await ledger.getBalance(reader).catch(() => undefined))
+    const loss = gas ? ' Gas that you have not returned under Settings stays with that key.' : ''
+    if (!confirm(`${FORGET}${loss}`)) return
+    await forgetReader(site, address)
+    signOut()
   }
 
   const [before] = useState(recall(title))
@@ -91,6 +102,11 @@ export function SignIn({ site, title, accounts, Create, children }: Props) {
             <button type="button" class="quiet" onClick={() => mayLeave() && signOut()}>
               Sign out
             </button>
+            {session.reader && (
+              <button type="button" class="quiet" onClick={() => mayLeave() && forget(session)}>
+                Forget this browser
+              </button>
+            )}
           </div>
         </header>
         {/* Anyone can create a genuine payroll, and hire anyone. */}

@@ -189,9 +189,9 @@ texts: Array<[string, string]>, };
 /**
  * Each has the name of its request.
  */
-export type EmployerAnswer = { "name": string } | { "staff": Array<StaffMember> } | { "present_staff": Array<[StaffMember, [Cents, Cents | null]]> } | { "terms": Array<[Cents, Cents | null]> } | { "debt": Micros | null } | { "treasury": Funds } | { "totals": Totals } | { "register": Array<RegisterLine> } | { "reversed": Array<RegisterLine> } | { "years": Array<YearLine> } | { "outsiders": Array<Hex> } | { "cost": Cost } | { "release": null } | { "show_withdrawal": null } | { "call_off": null } | { "status": ProposalStatus } | { "cancel": Cancellation } | { "deposit_reference": [string, Array<Hex>] } | { "take_deposits": boolean } | { "secure_purse": null } | { "revoke": boolean } | { "apply": Applied } | { "describe": Described } | { "countersign": ProposalFile } | { "finish": Applied } | { "consent": Hex };
+export type EmployerAnswer = { "name": string } | { "staff": Array<StaffMember> } | { "present_staff": Array<[StaffMember, [Cents, Cents | null]]> } | { "terms": Array<[Cents, Cents | null]> } | { "debt": Micros | null } | { "treasury": Funds } | { "totals": Totals } | { "register": Array<RegisterLine> } | { "reversed": Array<RegisterLine> } | { "years": Array<YearLine> } | { "outsiders": Array<Hex> } | { "cost": Cost } | { "release": null } | { "show_withdrawal": null } | { "call_off": null } | { "status": ProposalStatus } | { "cancel": Cancellation } | { "deposit_reference": [string, Array<Hex>] } | { "take_deposits": boolean } | { "name_spare": null } | { "take_over": null } | { "revoke": boolean } | { "apply": Applied } | { "describe": Described } | { "countersign": ProposalFile } | { "finish": Applied } | { "consent": Hex };
 
-export type EmployerRequest = { "name": null } | { "staff": null } | { "present_staff": null } | { "terms": Array<Hex> } | { "debt": Hex } | { "treasury": null } | { "totals": number } | { "register": PayPeriod } | { "reversed": PayPeriod } | { "years": number } | { "outsiders": null } | { "cost": Due } | { "release": Due } | { "show_withdrawal": null } | { "call_off": Waiting } | { "status": ProposalFile } | { "cancel": ProposalFile } | { "deposit_reference": [Cents, string] } | { "take_deposits": null } | { "secure_purse": null } | { "revoke": Hex } | { "apply": [Order, number | null, Array<Check>] } | { "describe": [string, Hex | null] } | { "countersign": [ProposalFile, Hex] } | { "finish": ProposalFile } | { "consent": [Hex, Hex | null, Hex] };
+export type EmployerRequest = { "name": null } | { "staff": null } | { "present_staff": null } | { "terms": Array<Hex> } | { "debt": Hex } | { "treasury": null } | { "totals": number } | { "register": PayPeriod } | { "reversed": PayPeriod } | { "years": number } | { "outsiders": null } | { "cost": Due } | { "release": Due } | { "show_withdrawal": null } | { "call_off": Waiting } | { "status": ProposalFile } | { "cancel": ProposalFile } | { "deposit_reference": [Cents, string] } | { "take_deposits": null } | { "name_spare": { spare: Hex | null, tokens_follow: boolean, } } | { "take_over": { reader: Hex, } } | { "revoke": Hex } | { "apply": [Order, number | null, Array<Check>] } | { "describe": [string, Hex | null] } | { "countersign": [ProposalFile, Hex] } | { "finish": ProposalFile } | { "consent": [Hex, Hex | null, Hex] };
 
 /**
  * What a column may hold.
@@ -364,6 +364,11 @@ encoding: string | null,
  * A worker may have several lines, whose bonuses are added up.
  */
 add_up: boolean, };
+
+/**
+ * An earlier reader that still holds tokens, some of which may be the wallet's.
+ */
+export type Left = { key: Hex, why: Why, };
 
 /**
  * The split of one payment, or of a sum of payments.
@@ -648,9 +653,9 @@ is_whole: boolean, words: string, };
 /**
  * Each has the name of its request.
  */
-export type PublicAnswer = { "summary": Summary } | { "runs": Array<Run> } | { "due": Due } | { "arrived": [Micros, number] } | { "waiting_taxes": Array<WaitingTax> } | { "employers_purse": Hex } | { "holds": boolean } | { "unpaid": Unpaid } | { "keys": Keys | null } | { "mistyped": Hex | null } | { "granted": Array<[number, number]> } | { "audit": Totals } | { "taxes": Taxes } | { "since_grant": [number | null, boolean] } | { "early_year": string | null };
+export type PublicAnswer = { "summary": Summary } | { "runs": Array<Run> } | { "due": Due } | { "arrived": [Micros, number] } | { "waiting_taxes": Array<WaitingTax> } | { "spares": [Hex | null, Hex | null] } | { "unpaid": Unpaid } | { "keys": Keys | null } | { "mistyped": Hex | null } | { "spare_for": Array<Hex> } | { "granted": Array<[number, number]> } | { "audit": Totals } | { "taxes": Taxes } | { "since_grant": [number | null, boolean] } | { "early_year": string | null };
 
-export type PublicRequest = { "summary": null } | { "runs": null } | { "due": null } | { "arrived": Hex } | { "waiting_taxes": null } | { "employers_purse": null } | { "holds": [Hex, Hex] } | { "unpaid": PayPeriod } | { "keys": Hex } | { "mistyped": Hex } | { "granted": null } | { "audit": number } | { "taxes": [Hex, number] } | { "since_grant": [Hex, number, number] } | { "early_year": number };
+export type PublicRequest = { "summary": null } | { "runs": null } | { "due": null } | { "arrived": Hex } | { "waiting_taxes": null } | { "spares": null } | { "unpaid": PayPeriod } | { "keys": Hex } | { "mistyped": Hex } | { "spare_for": Hex } | { "granted": null } | { "audit": number } | { "taxes": [Hex, number] } | { "since_grant": [Hex, number, number] } | { "early_year": number };
 
 export type Purpose = { "hire": { takes_back: boolean, } } | { "terms": null } | { "dismiss": null } | { "pay": { period: string, off_cycle: string, } };
 
@@ -873,6 +878,24 @@ payee: Hex,
 until: string, };
 
 /**
+ * Each has the name of its request.
+ */
+export type WalletAnswer = { "sign_in": Array<Left> } | { "fetch": null };
+
+export type WalletRequest = { "sign_in": { reader: Hex, role: WalletRole,
+/**
+ * Earlier readers that the page can sign as.
+ */
+at_hand: Array<Hex>, } } | { "fetch": { reader: Hex, role: WalletRole, key: Hex, } };
+
+export type WalletRole = "employer" | { "worker": Hex } | { "holder": Hex };
+
+/**
+ * Why they have not moved.
+ */
+export type Why = "needs_key" | { "shared": Array<Hex> } | "unchecked";
+
+/**
  * It happens once for each reference.
  */
 export type Withdrawal = { amount: Micros, to: Hex, reference: string,
@@ -889,7 +912,7 @@ export type Work = { adds: number, muls: number, inputs: number, };
 /**
  * Each has the name of its request.
  */
-export type WorkerAnswer = { "record": WorkerRecord | null } | { "postings": Array<Posting> } | { "payslip": Payslip } | { "headroom": Headroom } | { "owed": Micros | null } | { "uncollected": Micros } | { "collect": Micros } | { "advance": boolean } | { "name_spare": null } | { "declare_reader": null } | { "recover": Array<Hex> };
+export type WorkerAnswer = { "record": WorkerRecord | null } | { "postings": Array<Posting> } | { "payslip": Payslip } | { "headroom": Headroom } | { "owed": Micros | null } | { "uncollected": Micros } | { "collect": Micros } | { "advance": boolean } | { "name_spare": null } | { "recover": Array<Hex> };
 
 export type WorkerRecord = {
 /**
@@ -901,7 +924,7 @@ account: Hex, owner: Hex, reader: Hex, recovery: Hex | null, is_employed: boolea
  */
 share_owed: number, credit_version: number, paid_at: number, };
 
-export type WorkerRequest = { "record": null } | { "postings": number } | { "payslip": { net: Hex, is_reversal: boolean, } } | { "headroom": null } | { "owed": null } | { "uncollected": null } | { "collect": Hex } | { "advance": [Cents, string] } | { "name_spare": { spare: Hex | null, tokens_follow: boolean | null, } } | { "declare_reader": null } | { "recover": { lost: Hex, reader: Hex, are_lost: boolean, } };
+export type WorkerRequest = { "record": null } | { "postings": number } | { "payslip": { net: Hex, is_reversal: boolean, } } | { "headroom": null } | { "owed": null } | { "uncollected": null } | { "collect": null } | { "advance": [Cents, string] } | { "name_spare": { spare: Hex | null, tokens_follow: boolean | null, } } | { "recover": { lost: Hex, reader: Hex, are_lost: boolean, } };
 
 /**
  * One worker's year before any repayment.

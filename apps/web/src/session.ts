@@ -8,10 +8,13 @@ import {
   createWalletClient,
   custom,
   type EstimateGasParameters,
+  type LocalAccount,
   type Transport,
 } from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
 import { estimateGas } from 'viem/actions'
+import { hasCode } from './firm/accounts.ts'
+import { keptReader } from './firm/keptReader.ts'
 import { type GenuinePayroll, verifyPayroll } from './payroll/genuine.ts'
 import type { SampleAccount, Site } from './site.ts'
 import { connect, type Wallet } from './wallets.ts'
@@ -40,20 +43,18 @@ export const withGasMargin = (client: Client) => ({
   },
 })
 
-function createVisitor(site: Site, account: Account, transport: Transport) {
+function createVisitor(site: Site, account: Account, transport: Transport, reader?: LocalAccount) {
   const { network, ledger } = site
   return {
     ...site,
     address: account.address,
+    /** Only a contract wallet has one, since it cannot sign a request to decrypt. */
+    reader,
     wallet: createWalletClient({ account, chain: ledger.chain, transport, ccipRead: false })
       .extend(withGasMargin)
       .extend(veilActions({ network, ledger, engine })),
   }
 }
-
-/** For a key that the page holds. */
-export const visitAs = (site: Site, account: Account): Visitor =>
-  createVisitor(site, account, ledgerTransport(site.network))
 
 export async function sampleSession(
   site: Site,
@@ -61,13 +62,15 @@ export async function sampleSession(
   { key }: SampleAccount,
 ): Promise<Session> {
   const payroll = await verifyPayroll(site, firm)
-  return { ...visitAs(site, privateKeyToAccount(key)), payroll, firm: payroll.address }
+  const visitor = createVisitor(site, privateKeyToAccount(key), ledgerTransport(site.network))
+  return { ...visitor, payroll, firm: payroll.address }
 }
 
 /** With an `address` that the wallet offers already, its user is asked nothing. */
 export async function visitWith(site: Site, wallet: Wallet, address?: Address): Promise<Visitor> {
   address ??= await connect(wallet, site.ledger.chain)
-  return createVisitor(site, { type: 'json-rpc', address }, custom(wallet.provider))
+  const reader = (await hasCode(site, address)) ? await keptReader(site, address) : undefined
+  return createVisitor(site, { type: 'json-rpc', address }, custom(wallet.provider), reader)
 }
 
 export async function walletSession(

@@ -18,7 +18,7 @@ import {
   veilpay,
 } from './support/office.ts'
 import { net, startForFile } from './support/stage.ts'
-import { MONEY, move } from './support/token.ts'
+import { balancesOn, MONEY, move } from './support/token.ts'
 
 const [boss, heir, ann, bob] = [somebody(), somebody(), somebody(), somebody()]
 let clerk: Clerk
@@ -43,12 +43,43 @@ test('after a reload, a worker sees what it has sent, and what it has only begun
   }`)
   expect(await move(page, 'Send', '30', heir.address)).toContain('not finished')
   await page.reload()
-  await press(page, 'Show balance')
   await see(card(page, MONEY), 'Not finished')
   await see(card(page, MONEY), `Payment to ${bob.address}`)
+  await see(card(page, MONEY), /Went through on .*\d:\d\d/)
   await press(page, 'Open their amounts')
   await see(card(page, MONEY), `Payment of $200.00 to ${bob.address}`)
   await see(card(page, MONEY), `Not finished: Payment of $30.00 to ${heir.address}`)
+})
+
+test('the same payment is not made again without a question, and too large a one asks the wallet nothing', async () => {
+  const { page, prompts } = await pageOf(ann)
+  await press(await enter(page, clerk.firm, 'worker'), 'Show balance')
+  await see(card(page, MONEY), `Payment of $200.00 to ${bob.address}`)
+  const questions: string[] = []
+  page.removeAllListeners('dialog')
+  page.on('dialog', (dialog) => dialog.dismiss().then(() => questions.push(dialog.message())))
+  prompts.length = 0
+  expect(await move(page, 'Send', '700.01', bob.address)).toContain('it is $700.00')
+  expect(await move(page, 'Send', '200', bob.address)).toContain('Nothing was sent')
+  expect(questions).toEqual([expect.stringContaining(`already sent $200.00 to ${bob.address} on`)])
+  expect(prompts).toEqual([])
+})
+
+test('of two tabs that send at once only one says so, and a third hides its old balance', async () => {
+  const open = async () => {
+    const page = await enter((await pageOf(ann)).page, clerk.firm, 'worker')
+    await press(page, 'Show balance')
+    await balancesOn(page)
+    return page
+  }
+  const [idle, ...tabs] = await Promise.all([open(), open(), open()])
+  const said = await Promise.all(tabs.map((it) => move(it, 'Send', '20', bob.address)))
+  expect(said.sort()).toEqual([
+    '$20.00 had been sent already, and nothing more was.',
+    '$20.00 sent.',
+  ])
+  await see(card(idle, MONEY), 'It has changed')
+  expect(await card(idle, MONEY).innerText()).not.toContain('$700.00')
 })
 
 test("a withdrawal names the ERC-20's fee", async () => {

@@ -1,24 +1,13 @@
 /** A firm that a Safe runs, with two of three owners. The tests tell one story. */
 
 import { ledgerChain, veilActions, waitForReceipt } from '@veilpay/sdk'
-import type { Page } from 'playwright-core'
-import {
-  type Address,
-  concat,
-  createWalletClient,
-  custom,
-  keccak256,
-  slice,
-  zeroAddress,
-} from 'viem'
-import { privateKeyToAccount } from 'viem/accounts'
+import { type Address, concat, createWalletClient, custom, type Hex, keccak256, slice } from 'viem'
+import { generatePrivateKey, privateKeyToAccount, privateKeyToAddress } from 'viem/accounts'
 import { beforeAll, expect, test } from 'vitest'
 import { card, press, see } from './support/browser.ts'
-import { foundFirm } from './support/clerk.ts'
 import {
   act,
   apply,
-  askToCreate,
   createFirm,
   deposit,
   enter,
@@ -31,58 +20,26 @@ import {
   turnTo,
   veilpay,
 } from './support/office.ts'
-import { deploySafe, installSafe, providerOf } from './support/safe.ts'
-import { browser, net, startForFile } from './support/stage.ts'
-import { balancesOn } from './support/token.ts'
+import { deploySafe, pageOfSafe, providerOf } from './support/safe.ts'
+import { net, startForFile } from './support/stage.ts'
+import { balancesOn, move } from './support/token.ts'
 
-// In this order, the signature of each pair that has the first begins alike.
-const [one, two, three] = [somebody(), somebody(), somebody()].sort((a, b) =>
-  BigInt(a.address) < BigInt(b.address) ? -1 : 1,
-) as [Somebody, Somebody, Somebody]
-const ann = somebody()
+const [one, two, three, ann] = [somebody(), somebody(), somebody(), somebody()]
 let safe: Address
 let token: Address
 let firm: Address
 
-async function pageWith(...signers: [Somebody, Somebody]) {
-  const page = await browser.newPage()
-  page.on('dialog', (dialog) => dialog.accept())
-  await installSafe(page, safe, signers)
-  return page
-}
-
-async function takeOffice(page: Page) {
-  await press(page, "employer's new key")
-  await page
-    .getByLabel('Their code')
-    .fill(await card(page, 'Take office').getByRole('status').innerText())
-  await press(page, 'Change the keys')
-  await card(page, 'Pay run').waitFor()
-}
-
-const asSafe = () =>
+const asSafe = (signers: [Somebody, Somebody] = [one, two]) =>
   createWalletClient({
     account: safe,
     chain: ledgerChain(net.network),
-    transport: custom(providerOf(safe, [one, two])),
+    transport: custom(providerOf(safe, signers)),
   })
 
-const domainOf = (verifyingContract: Address) => ({
-  name: 'Veilpay',
-  version: '1',
-  chainId: net.network.chainId,
-  verifyingContract,
-})
-
-/** As 0.2.0 derived it: from the first owner's signature alone. */
-async function earlierReader() {
-  const signature = await asSafe().signTypedData(signIn())
-  return privateKeyToAccount(keccak256(slice(signature, 0, 64)))
-}
-
-async function balanceOn(page: Page) {
-  await press(page, 'Show balance')
-  return (await balancesOn(page))[0]
+async function readerOfFirm() {
+  const call = { address: firm, abi: firmAbi, functionName: 'summary' }
+  const summary = await net.walletOf(one.key).readContract(call)
+  return (summary as { officers: { reader: Address } }).officers.reader
 }
 
 startForFile()
@@ -102,15 +59,8 @@ test("the SDK follows a Safe's transaction to the ledger, and sees that its call
   expect((await waitForReceipt(ledger, { hash, wallet })).status).toBe('reverted')
 })
 
-test('a Safe that signs on the chain gets no reader, since anybody could derive it', async () => {
-  const page = await browser.newPage()
-  await installSafe(page, safe, [one, two], true)
-  await askToCreate(page)
-  await see(page.getByRole('alert'), 'signs on the chain')
-})
-
-test('a Safe creates a firm, deposits, hires and pays', async () => {
-  const page = await pageWith(one, two)
+test('a Safe creates a firm and pays, and no signature that its service lists gives its reader', async () => {
+  const { page, signatures } = await pageOfSafe(safe, [one, two])
   firm = await createFirm(page, { 'The token': token })
   expect(await deposit(page, '50000')).toContain('is final')
   expect(await apply(page, 'Hire', ['name,address,salary', `Ann,${ann.address},4000`])).toContain(
@@ -121,82 +71,39 @@ test('a Safe creates a firm, deposits, hires and pays', async () => {
   )
   expect(await act(page, 'Treasury', 'Release what is due')).toContain('is paid')
   expect((await veilpay(`payslip --payroll ${firm}`, ann)).amounts.net).toBe('2512.00')
+
+  // As earlier releases derived it.
+  const secretsOf = (it: Hex) => [keccak256(concat([safe, it])), keccak256(slice(it, 0, 64))]
+  const listed = [...signatures, await asSafe().signTypedData(signIn())]
+  expect(listed.flatMap(secretsOf).map(privateKeyToAddress)).not.toContain(await readerOfFirm())
 })
 
-test('another pair of owners, whose signature begins alike, takes its books over and pays', async () => {
-  const page = await enter(await pageWith(one, three), firm)
-  await see(page, 'does not give the key that reads for this firm')
-  await takeOffice(page)
+test('two other owners open its books in another browser, pay, and withdraw what it withheld', async () => {
+  const [{ page }, before] = [await pageOfSafe(safe, [one, three]), await readerOfFirm()]
+  await press(card(await enter(page, firm), 'Open the books'), 'Sign')
   expect(await pay(page, '2027-02', ['name,address,bonus', `Ann,${ann.address},0`])).toContain(
     'final and due',
   )
+  expect(await readerOfFirm()).not.toBe(before)
   expect(await act(page, 'Treasury', 'Release what is due')).toContain('is paid')
   await see(card(page, 'Treasury'), '$42,000.00')
-})
-
-const read = (address: Address, functionName: string, ...args: unknown[]) =>
-  net.walletOf(one.key).readContract({ address, abi: firmAbi, functionName, args })
-
-test("a new reader says that its tokens are the Safe's before it pays anything", async () => {
-  const page = await enter(await pageWith(two, three), firm)
-  await takeOffice(page)
-  await expect
-    .poll(async () => ((await read(firm, 'purses')) as [boolean])[0], { timeout: 30_000 })
-    .toBe(true)
-})
-
-test('a reader of 0.2.0, which one owner can derive, still opens the books, and is replaced with its money', async () => {
-  const [clerk, reader] = [await foundFirm(somebody()), (await earlierReader()).address]
-  await clerk.run(`withdraw 300 --reference out --to ${reader}`)
-  const { termsVersion } = (await read(clerk.firm, 'summary')) as { termsVersion: bigint }
-  const consent = await asSafe().signTypedData({
-    domain: domainOf(clerk.firm),
-    types: {
-      PayrollOffice: [
-        { name: 'employer', type: 'address' },
-        { name: 'approver', type: 'address' },
-        { name: 'reader', type: 'address' },
-        { name: 'termsVersion', type: 'uint64' },
-      ],
-    },
-    primaryType: 'PayrollOffice',
-    message: { employer: safe, approver: zeroAddress, reader, termsVersion },
-  })
-  await clerk.run(`officers --employer ${safe} --consent ${concat([safe, reader, consent])}`)
-
-  const page = await enter(await pageWith(one, two), clerk.firm)
-  await see(card(page, 'Treasury'), '$99,700.00')
-  await see(page, 'others may have it')
-  await press(page, 'Replace that key')
-  await takeOffice(page)
   await turnTo(page, 'Settings')
-  expect(await balanceOn(page)).toBe('$300.00')
-  expect(await page.getByText('others may have it').count()).toBe(0)
+  await press(page, 'Show balance')
+  expect(await move(page, 'Withdraw', '976')).toBe('$976.00 withdrawn.')
+  expect(await balancesOn(page)).toEqual(['$2,000.00', '$999,950,976.00'])
 })
 
-test("a worker's reader of 0.2.0 is declared at its next visit, and replaced with its money", async () => {
-  const [clerk, reader] = [await foundFirm(somebody()), await earlierReader()]
-  await clerk.run('hire rows.csv --yes', 'address,salary', `${safe},1000`)
-  const consent = await reader.signTypedData({
-    domain: domainOf(clerk.firm),
-    types: { PayrollReader: ['account', 'owner'].map((name) => ({ name, type: 'address' })) },
-    primaryType: 'PayrollReader',
-    message: { account: safe, owner: safe },
-  })
-  const args = [safe, reader.address, zeroAddress, consent]
-  await asSafe().writeContract({ address: clerk.firm, abi: firmAbi, functionName: 'setKeys', args })
-  await clerk.run('pay rows.csv --period 2027-01 --yes', 'address,bonus', `${safe},0`)
-
-  const page = await enter(await pageWith(one, two), clerk.firm, 'worker')
-  await press(card(page, 'Open your pay'), 'Sign')
-  expect(await act(page, 'Pay to collect', 'Collect my pay')).toBe('$650.00 collected.')
-  const [, declared] = (await read(clerk.firm, 'keysOf', safe)) as [Address, Address[]]
-  expect(declared).toContain(reader.address)
-  const more = card(page, "More, with your wallet's new key")
-  await press(more, 'Show balance')
-  await see(more, '$300.00')
-  await press(page, 'Replace that key')
-  await page.getByText('others may have it').waitFor({ state: 'detached' })
-  // With the $300.00 that its own firm has.
-  expect(await balanceOn(page)).toBe('$950.00')
+test('the SDK spends for a Safe, and a reference counts after a change of its reader', async () => {
+  const ledger = net.walletOf(one.key)
+  const wallet = asSafe().extend(veilActions({ network: net.network, ledger }))
+  const at = { token: await wallet.verifyToken({ address: token }) }
+  const rent = { ...at, kind: 'transfer', to: ann.address, amount: 5n, reference: 'rent' } as const
+  await expect(wallet.moveTokens(rent)).rejects.toThrow('needs a `reader`')
+  for (const wasDoneBefore of [false, true]) {
+    const reader = privateKeyToAccount(generatePrivateKey())
+    await expect(wallet.getTokenBalance({ ...at, reader })).rejects.toThrow('does not read')
+    await wallet.setTokenReader({ ...at, reader })
+    expect(await wallet.moveTokens({ ...rent, reader })).toEqual({ wasDoneBefore })
+    expect(await wallet.getTokenBalance({ ...at, reader })).toBe(2_000_000_000n - 5n)
+  }
 })

@@ -1,7 +1,6 @@
 /** The pages send money only where somebody can spend it, and find it there. The tests tell one story. */
 
 import type { Page } from 'playwright-core'
-import { parseAbi } from 'viem'
 import { privateKeyToAddress } from 'viem/accounts'
 import { expect, test } from 'vitest'
 import { veilActions } from '../../../sdk/src/index.ts'
@@ -94,7 +93,10 @@ test('pay that another tab collected is not called $0.00, and a recovery brings 
   )
 
   expect(await name(page, spare.address)).toContain('is now your')
+  await see(card(page, SPARE), 'What you have withdrawn stays with this key')
   const later = await visit(spare)
+  await see(later, `You are the recovery address of ${ann.address}`)
+  expect(await later.getByText('has not hired you').count()).toBe(0)
   await takeOver(later, ann)
   await card(later, 'Pay to collect').waitFor()
   await press(later, 'Show balance')
@@ -148,7 +150,6 @@ test('an amount can be entered as the page shows it', async () => {
   await page.reload()
   await press(page, 'Show balance')
   expect(await balancesOn(page)).toEqual(['$0.00', '$1.125'])
-  await press(page, 'Open their amounts')
   await see(card(page, MONEY), `Payment of $5,199.005 to ${spare.address}`)
 })
 
@@ -182,6 +183,7 @@ test('a spare that is lost in turn hands its tokens on once it has said so, with
   expect(await name(page, next.address)).toContain('is now your')
   const later = await visit(next)
   await takeOver(later, spare)
+  await see(card(later, LOST), 'Its plain balance of $4.00 stays there')
   await expect(sdkOf(next).moveTokens(rent)).rejects.toThrow(`earlier key ${spare.address}`)
   expect(await sdkOf(next).getTokenBalance({ token })).toBe(left)
   await card(later, 'Pay to collect').waitFor()
@@ -192,13 +194,15 @@ test('a spare that is lost in turn hands its tokens on once it has said so, with
   await sdkOf(next).moveTokens({ ...rent, kind: 'transfer', to: spare.address, reference: 'late' })
   expect(await act(later, LOST, 'Take over')).toContain('may still hold tokens')
   expect(await sdkOf(spare).getTokenBalance({ token })).toBe(rent.amount)
+  await press(later, 'Show balance')
+  await balancesOn(later)
   await later.getByLabel('Fetch those tokens too').check()
   expect(await act(later, LOST, 'Take over')).not.toContain('may still hold')
   expect(await sdkOf(spare).getTokenBalance({ token })).toBe(0n)
+  await see(card(later, MONEY), 'It has changed')
 })
 
 test("a contract wallet's firm pays its employer where the employer can spend", async () => {
-  const owner = net.walletOf(boss.key)
   const contract = await deployWallet(boss)
   const { token } = await veilpay(`fund --key funder.key ${contract} --dollars 20000`)
   const { page } = await pageOf(boss, { contract })
@@ -221,14 +225,8 @@ test("a contract wallet's firm pays its employer where the employer can spend", 
       return card(page, MONEY).locator('.figure').innerText()
     })
     .toBe('$1,116.00')
-  const abi = parseAbi(['function purses() view returns (bool isDedicated, address[] formers)'])
-  expect(await owner.readContract({ address: firm, abi, functionName: 'purses' })).toEqual([
-    true,
-    [],
-  ])
 
   const asWorker = await enter((await pageOf(boss, { contract })).page, firm, 'worker')
-  await press(card(asWorker, MONEY), 'Sign')
   await press(asWorker, 'Show balance')
   expect(await move(asWorker, 'Withdraw', '1000')).toBe('$1,000.00 withdrawn.')
   expect(await balancesOn(asWorker)).toEqual(['$116.00', '$16,000.00'])
@@ -236,9 +234,10 @@ test("a contract wallet's firm pays its employer where the employer can spend", 
   await veilpay(`fund --key funder.key ${boss.address} --dollars 700`)
   const asSigner = (line: string) =>
     veilpay(`payroll ${line} --payroll ${firm} --wallet ${contract}`, boss)
+  await asSigner('reader')
   await asSigner('fund 700 --reference april')
   expect((await asSigner('withdraw 50 --reference back')).when).toBe('now')
-  await turnTo(page, 'Pay')
+  await press(card(page, 'Open the books'), 'Sign')
   await page.getByLabel('Its reference').fill('april')
   expect(await deposit(page, '7000')).toContain('used for another amount')
 })

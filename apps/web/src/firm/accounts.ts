@@ -1,15 +1,12 @@
 /** Which addresses can hold money. */
 
+import { hasKey } from '@veilpay/sdk'
 import type { Address } from 'viem'
-import { isContract } from '../payroll/rules.ts'
 import type { Visitor } from '../session.ts'
+import type { Site } from '../site.ts'
 
-export const hasCode = async ({ ledger }: Visitor, address: Address): Promise<boolean> =>
-  isContract((await ledger.getCode({ address })) ?? '0x')
-
-/** Where the visitor's own money goes. Spending takes a key, so a contract wallet's goes to its reader. */
-export const purseOf = async (visitor: Visitor, reader: Address): Promise<Address> =>
-  (await hasCode(visitor, visitor.address)) ? reader : visitor.address
+export const hasCode = async ({ ledger }: Site, address: Address): Promise<boolean> =>
+  !(await hasKey(ledger, address))
 
 export function refuseSample(visitor: Visitor, address: Address) {
   if (visitor.isSample(address) && !visitor.isSample(visitor.address))

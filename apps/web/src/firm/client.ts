@@ -9,7 +9,6 @@ import { type Layout, loadRules, type Problem, problemsOf, sentence } from '../p
 import type { Session, Visitor } from '../session.ts'
 import { hostOf, type Keys, type Predecessor, type Watch } from './host.ts'
 import { Opener } from './opener.ts'
-import { withPurse } from './payees.ts'
 import { callAt } from './refusals.ts'
 import { needsRelayer } from './relayer.ts'
 import { Sender } from './sender.ts'
@@ -26,7 +25,7 @@ async function answer<T>(call: () => Promise<string> | string): Promise<T> {
   }
 }
 
-const keysOf = (visitor: Visitor, reader?: LocalAccount): Keys => ({
+const keysOf = (visitor: Visitor, reader = visitor.reader): Keys => ({
   visitor,
   reader,
   opener: new Opener(visitor),
@@ -61,59 +60,54 @@ export const asAnyone = (session: Session) =>
     session.firm,
   )
 
-/** A contract wallet cannot sign a read, and so has a `reader`. `hiredAs` is a colleague whom the visitor stands in for. */
-export const asWorker = (session: Session, reader?: LocalAccount, hiredAs?: Address) =>
+/** `hiredAs` is a colleague whom the visitor stands in for. */
+export const asWorker = (session: Session, hiredAs?: Address) =>
   asking<Variants<rust.WorkerRequest>, Variants<rust.WorkerAnswer>>(
     (...request) => wasm.as_worker(...request, hiredAs),
-    keysOf(session, reader),
+    keysOf(session),
     session.firm,
-    ['advance', 'collect', 'name_spare', 'declare_reader', 'recover', 'payslip'],
+    ['advance', 'collect', 'uncollected', 'name_spare', 'recover', 'payslip'],
   )
 
-/** For an officer who reads only requests, and signs. A contract wallet needs a `reader` for that. */
-export const asSigner = (session: Session, reader?: LocalAccount) =>
-  askingAsOfficer(wasm.as_employer, keysOf(session, reader), session.firm)
+/** For an officer who reads only requests, and signs. */
+export const asSigner = (visitor: Visitor & { firm: Address }) =>
+  askingAsOfficer(wasm.as_employer, keysOf(visitor), visitor.firm)
 
-export type Readers = {
-  present: LocalAccount
-  /** For a contract wallet, 0.2.0 derived another. */
-  earlier: LocalAccount
-  /** Less than the whole signature gives that one. */
-  isExposed: boolean
-  /** If not, anybody can derive both. */
-  hasSecret: boolean
-}
-
-/** One signature gives the keys that read for a wallet. They are kept in memory only. */
-export async function deriveReaders(visitor: Visitor): Promise<Readers> {
-  const [present, earlier, isExposed, hasSecret] = await answer<[Hex, Hex, boolean, boolean]>(() =>
-    wasm.sign_in(hostOf(keysOf(visitor))),
+/** For a contract wallet. The page can sign as the `earlier` readers too. */
+export function asWallet(session: Session, role: rust.WalletRole, earlier: LocalAccount[] = []) {
+  const { firm } = session
+  const worker =
+    role !== 'employer' && 'worker' in role ? { firm, account: role.worker } : undefined
+  const ask = asking<Variants<rust.WalletRequest>, Variants<rust.WalletAnswer>>(
+    wasm.as_wallet,
+    { ...keysOf(session), earlier, worker },
+    firm,
+    worker ? ['sign_in', 'fetch'] : [],
   )
+  const who = { reader: (session.reader ?? session).address, role }
   return {
-    present: privateKeyToAccount(present),
-    earlier: privateKeyToAccount(earlier),
-    isExposed,
-    hasSecret,
+    signIn: (watch: Watch) =>
+      ask('sign_in', { ...who, at_hand: earlier.map((it) => it.address) }, watch),
+    fetch: (key: Address, watch: Watch) => ask('fetch', { ...who, key }, watch),
   }
 }
 
-/** The one that a firm may grant something. */
-export function newReader({ present, hasSecret }: Readers): LocalAccount {
-  if (hasSecret) return present
-  throw new Error(
-    'This wallet signs on the chain, so anybody could read the figures and take its money. Nothing was sent. Have it sign off the chain, or use another wallet.',
-  )
+/** Asks a contract wallet for the signature from which earlier releases derived its readers. */
+export async function deriveEarlierReaders(visitor: Visitor): Promise<LocalAccount[]> {
+  const secrets = await answer<Hex[]>(() => wasm.earlier_readers(hostOf(keysOf(visitor))))
+  return secrets.map((it) => privateKeyToAccount(it))
 }
 
-/** The one to use where a firm has `named` a reader. */
-export const readerAmong = ({ present, earlier }: Readers, named: Address): LocalAccount =>
-  isAddressEqual(earlier.address, named) ? earlier : present
+/** The key that reads for an employer. A plain key's follows from its signature, and is kept in memory only. */
+export async function readerOf(visitor: Visitor): Promise<LocalAccount> {
+  if (visitor.reader) return visitor.reader
+  return privateKeyToAccount(await answer<Hex>(() => wasm.sign_in(hostOf(keysOf(visitor)))))
+}
 
 /** Before a firm grants that key anything, since one that cannot be derived again is lost with all that it reads. */
-export async function deriveReaderTwice(visitor: Visitor, first?: Readers): Promise<LocalAccount> {
-  const present = newReader(first ?? (await deriveReaders(visitor)))
-  if (isAddressEqual(present.address, (await deriveReaders(visitor)).present.address))
-    return present
+export async function newReader(visitor: Visitor): Promise<LocalAccount> {
+  const reader = await readerOf(visitor)
+  if (isAddressEqual(reader.address, (await readerOf(visitor)).address)) return reader
   throw new Error(
     'This wallet signs differently each time, so it could never open the figures again. Nothing was sent. Use another wallet.',
   )
@@ -166,13 +160,8 @@ export async function createFirm(visitor: Visitor, terms: Unread<rust.NewFirm>, 
   if (backing) await visitor.wallet.verifyToken({ address: backing.token })
   // A mistyped rate is refused before the wallet is asked anything.
   await answer(() => wasm.address_of(host, JSON.stringify({ ...terms, reader: visitor.address })))
-  const reader = await deriveReaderTwice(visitor)
-  const payees = backing && (await withPurse(visitor, reader.address, backing.payees))
-  const firm = JSON.stringify({
-    ...terms,
-    reader: reader.address,
-    backing: backing && { ...backing, payees },
-  })
+  const reader = await newReader(visitor)
+  const firm = JSON.stringify({ ...terms, reader: reader.address })
   const address = await answer<Address>(() => wasm.address_of(host, firm))
   const hasQuotas = await visitor.wallet.getQuota({ address: visitor.address })
   if (hasQuotas) {

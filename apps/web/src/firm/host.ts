@@ -33,7 +33,7 @@ import { COPY_LIMB } from '../ui/vault.ts'
 import { hasCode } from './accounts.ts'
 import type { Opener, OpenWatch } from './opener.ts'
 import { callAt, estimate, Reverted, revertDataOf } from './refusals.ts'
-import { ANYONE, relay, untilRelayed } from './relayer.ts'
+import { ANYONE, type Employee, relay, untilRelayed } from './relayer.ts'
 import type { Errand, Sender, Transaction } from './sender.ts'
 
 export type Steps = { done: number; total: number }
@@ -56,8 +56,12 @@ export type Keys = {
   visitor: Visitor
   opener: Opener
   reader?: LocalAccount
+  /** A contract wallet's earlier readers, which sign to give their tokens up. */
+  earlier?: LocalAccount[]
   sender?: Sender
   isRelayed?: boolean
+  /** For whom the relayer pays a call to the token. */
+  worker?: Employee
   predecessor?: Predecessor
 }
 
@@ -85,7 +89,7 @@ const toJson = (value: unknown) =>
   JSON.stringify(value ?? null, (_, it) => (typeof it === 'bigint' ? `${it}` : it))
 
 export function hostOf(keys: Keys, watch: Watch = {}) {
-  const { visitor, opener, reader, sender, isRelayed } = keys
+  const { visitor, opener, reader, earlier = [], sender, isRelayed } = keys
   const { stop, signal, onProgress } = watch
   const { ledger, wallet, network } = visitor
   const { executor, decryption, appRegistry, releases } = network.contracts
@@ -94,7 +98,9 @@ export function hostOf(keys: Keys, watch: Watch = {}) {
   let walletsTurn: Promise<unknown> = Promise.resolve()
 
   function accountOf(address: Address) {
-    const account = [reader, wallet.account].find((it) => it && isAddressEqual(it.address, address))
+    const account = [reader, wallet.account, ...earlier].find(
+      (it) => it && isAddressEqual(it.address, address),
+    )
     if (!account) throw new Error(`This needs the key of ${address}.`)
     return account
   }
@@ -109,12 +115,13 @@ export function hostOf(keys: Keys, watch: Watch = {}) {
     errand.stop.throwIfAborted()
     await estimate(ledger, { from, to, data })
     const input = concat([data, uniqueSuffix()])
-    const hash = await relay(visitor, to, input)
+    const worker = keys.worker && !isAddressEqual(to, keys.worker.firm) ? keys.worker : undefined
+    const hash = await relay(visitor, to, input, worker)
     if (!hash) {
       await estimate(ledger, { from, to, data })
       return unknown(new Error('only the relayer says that the firm refused it'))
     }
-    const receipt = await untilRelayed(visitor, to, input, hash)
+    const receipt = await untilRelayed(visitor, to, input, hash, worker)
     // The relayer is not trusted, and could name any transaction that succeeded.
     const named = await untilFound(() =>
       ledger.getTransaction({ hash: receipt.transactionHash }),

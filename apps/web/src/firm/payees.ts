@@ -1,10 +1,10 @@
 /** Who gets what a firm with a token withholds. */
 
 import { readNewest } from '@veilpay/sdk'
-import { type Address, getAddress, isAddressEqual, parseAbi } from 'viem'
+import { type Address, getAddress, parseAbi } from 'viem'
 import { parseRecipient } from '../format.ts'
 import type { Session, Visitor } from '../session.ts'
-import { purseOf, refuseSample } from './accounts.ts'
+import { refuseSample } from './accounts.ts'
 import { WITHHELD } from './types.ts'
 
 const abi = parseAbi(['function payees() view returns (address[6])'])
@@ -26,9 +26,3 @@ export const parsePayees = (employer: Visitor, typed: readonly string[]): Addres
     refuseSample(employer, payee)
     return payee
   })
-
-/** Has the employer's own shares go where it can spend them. */
-export async function withPurse(employer: Visitor, reader: Address, payees: Address[]) {
-  const purse = await purseOf(employer, reader)
-  return payees.map((it) => (isAddressEqual(it, employer.address) ? purse : it))
-}

@@ -48,14 +48,20 @@ export const relay = (
  * Gives whichever copy of a call is final. A reorganization may drop one that the relayer has forgotten,
  * and the call counts once, however often it is posted.
  */
-export async function untilRelayed(visitor: Visitor, to: Address, data: Hex, hash: Hash) {
+export async function untilRelayed(
+  visitor: Visitor,
+  to: Address,
+  data: Hex,
+  hash: Hash,
+  worker?: Employee,
+) {
   let hasEnded = false
   const postAgain = async (): Promise<TransactionReceipt> => {
     for (let misses = 0; !hasEnded; await nextPoll()) {
       const isThere = await visitor.ledger.getTransaction({ hash }).catch(() => false)
       misses = isThere ? 0 : misses + 1
       if (misses < POLLS_UNTIL_LOST) continue
-      const next = await askRelayer(visitor, to, data).catch(() => undefined)
+      const next = await askRelayer(visitor, to, data, worker).catch(() => undefined)
       if (next) return finalReceipt(visitor, next)
       misses = 0
     }

@@ -3,7 +3,6 @@
  * `apps/payroll-rules`, and this only calls them. Amounts in their JSON are dollars, as text.
  */
 
-import { type Hex, hexToBytes } from 'viem'
 import init, * as wasm from '../../wasm/module.js'
 import type * as rust from '../generated.ts'
 import type { Outline } from '../generated.ts'
@@ -62,5 +61,3 @@ export const outlineOf = (file: Uint8Array, layout: Layout): Outline =>
   parse(wasm.outline(file, stringify(layout)))
 
 export const maxFileBytes = (): number => wasm.max_bytes()
-
-export const isContract = (code: Hex): boolean => wasm.is_contract(hexToBytes(code))

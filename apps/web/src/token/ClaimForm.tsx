@@ -2,14 +2,20 @@
 
 import type { Token } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
+import type { Employee } from '../firm/relayer.ts'
 import { parseAddress } from '../format.ts'
 import type { Visitor } from '../session.ts'
 import { useTask } from '../ui/hooks.ts'
 import { Failure, Notice } from '../ui/parts.tsx'
 import { TextField } from '../ui/TextField.tsx'
-import { type Payer, relayFor } from './movements.ts'
+import { relayFor } from './movements.ts'
 
-type Props = { holder: Visitor; payer?: Payer; find: () => Promise<Token>; onClaimed: () => void }
+type Props = {
+  holder: Visitor
+  payer?: Employee
+  find: () => Promise<Token>
+  onClaimed: () => void
+}
 
 export function ClaimForm({ holder, payer, find, onClaimed }: Props) {
   const [text, setText] = useState('')
@@ -17,7 +23,7 @@ export function ClaimForm({ holder, payer, find, onClaimed }: Props) {
   const claim = () =>
     task.start(async (_, signal) => {
       const [typed, token] = [parseAddress(text.trim(), 'the mistyped address'), await find()]
-      const relay = await relayFor(holder, { token, signal }, payer)
+      const relay = await relayFor(holder, token, payer)
       const wasAny = await holder.wallet.claimTokens({ token, typed, relay, signal })
       onClaimed()
       return wasAny ? `What ${typed} held is now yours.` : `${typed} holds nothing.`

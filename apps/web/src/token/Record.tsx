@@ -1,78 +1,53 @@
-/** What an account has moved, and what it has begun to. All of it comes from the ledger, so a reload loses nothing. */
+/** What an account has moved, and what it has begun to. It needs no signature, but for the amounts of payments. */
 
-import { getNewestBlock, type Handle, readNewest, type Token } from '@veilpay/sdk'
+import type { Token } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
 import { getAddress } from 'viem'
+import type { Employee } from '../firm/relayer.ts'
 import { formatMicros } from '../format.ts'
 import type { Visitor } from '../session.ts'
-import { useLoad } from '../ui/hooks.ts'
+import { useLoad, useTask } from '../ui/hooks.ts'
 import { Failure } from '../ui/parts.tsx'
-import { useOpener, useVault } from '../ui/vault.ts'
-import { abi, movementOf } from './movements.ts'
-
-type Movement = Awaited<ReturnType<typeof movementOf>>
+import type { Vault } from '../ui/vault.ts'
+import { type Line, latestLines, secretAmountsOf, TRANSFER, unfinished } from './history.ts'
+import { letReaderOpen, nextNumber } from './movements.ts'
 
 /** By `Token.Kind`. */
 const NOUNS = ['', 'Deposit', 'Payment', 'Withdrawal']
-const TRANSFER = 2
-const SPEND_LIFETIME_S = 3600n
-const BLOCKS_PER_QUERY = 400n
-const AT_ONCE = 5
+export const LINES_AT_ONCE = 5
 
-/** The spends that were asked for, and that anyone could still finish. */
-async function unfinished({ ledger, address: from }: Visitor, { address }: Token) {
-  const head = await ledger.getBlock({ blockHash: (await getNewestBlock(ledger, 'latest')).hash })
-  const checks: Handle[] = []
-  for (let last = head; last.number > 0n && last.timestamp + SPEND_LIFETIME_S >= head.timestamp; ) {
-    const before = last.number > BLOCKS_PER_QUERY ? last.number - BLOCKS_PER_QUERY : 0n
-    const range = { fromBlock: before + 1n, toBlock: last.number }
-    const logs = await ledger.getContractEvents({
-      address,
-      abi,
-      eventName: 'SpendRequested',
-      args: { from },
-      strict: true,
-      ...range,
-    })
-    checks.push(...logs.map((it) => it.args.check))
-    last = await ledger.getBlock({ blockNumber: before })
-  }
-  return readNewest(ledger, 'latest', async (at) => {
-    const token = { address, abi, ...at }
-    const [balance, ...spends] = await Promise.all([
-      ledger.readContract({ ...token, functionName: 'confidentialBalanceOf', args: [from] }),
-      ...checks.map((it) =>
-        ledger.readContract({ ...token, functionName: 'spendOf', args: [from, it] }),
-      ),
-    ])
-    return spends.filter((it) => it.balance === balance && it.expiresAt >= head.timestamp)
-  })
+export const formatTime = (time: Date) =>
+  time.toLocaleString(undefined, { dateStyle: 'medium', timeStyle: 'short' })
+
+type Props = {
+  visitor: Visitor
+  token: Token
+  payer?: Employee
+  vault: Vault
+  /** The lists are read again when this changes. */
+  version?: string
 }
 
-type Props = { holder: Visitor; token: Token; nextNumber: number }
-
-export function Record({ holder, token, nextNumber }: Props) {
-  const [count, setCount] = useState(AT_ONCE)
-  const numbers = Array.from(
-    { length: Math.min(count, nextNumber - 1) },
-    (_, i) => nextNumber - 1 - i,
+export function Record({ visitor, token, payer, vault, version }: Props) {
+  const [count, setCount] = useState(LINES_AT_ONCE)
+  const past = useLoad(async () => {
+    const next = await nextNumber(visitor, token)
+    return { lines: await latestLines(visitor, token, next, count), hasMore: count < next - 1 }
+  }, [version, count])
+  const open = useLoad(() => unfinished(visitor, token), [version])
+  const opening = useTask<void>()
+  const [done, begun] = [past.result?.lines ?? [], open.result ?? []]
+  const closed = secretAmountsOf([...done, ...begun.map((it) => it.movement)]).filter(
+    (it) => vault.get(it) === undefined,
   )
-  const past = useLoad(
-    // The other numbers are those of a former key.
-    async () =>
-      (await Promise.all(numbers.map((it) => movementOf(holder, token, it)))).filter(
-        (it) => it.kind !== 0,
-      ),
-    [nextNumber, count],
-  )
-  const open = useLoad(() => unfinished(holder, token), [nextNumber])
-  const vault = useVault()
-  const opener = useOpener(holder, vault)
-  const [done = [], begun = []] = [past.result, open.result]
-  const secret = [...done, ...begun.map((it) => it.movement)].flatMap((it) =>
-    it.kind === TRANSFER ? [it.amount] : [],
-  )
-  const describe = ({ kind, to, shown, amount }: Movement) => {
+  const openAmounts = () =>
+    opening.start(async (_, signal) => {
+      const keys = done.map((it) => it.key)
+      await letReaderOpen(visitor, { token, keys, signal }, payer)
+      const request = { account: visitor.reader, handles: closed, grants: [], signal }
+      await visitor.wallet.decrypt({ ...request, onValues: vault.put })
+    })
+  const describe = ({ kind, to, shown, amount }: Line) => {
     const micros = kind === TRANSFER ? vault.get(amount) : shown
     const words = [
       NOUNS[kind],
@@ -86,37 +61,43 @@ export function Record({ holder, token, nextNumber }: Props) {
       {begun.map(({ movement, rest, expiresAt }) => (
         <p key={rest} class="breakable">
           <strong>Not finished:</strong> {describe(movement)}. It can still go through until{' '}
-          {new Date(Number(expiresAt) * 1000).toLocaleTimeString()}, unless you send or withdraw
-          anything first. If you make it again now, it is made only once.
+          {formatTime(new Date(Number(expiresAt) * 1000))}, unless you send or withdraw anything
+          first. If you make it again now, it is made only once.
         </p>
       ))}
-      {done.length > 0 && <p class="muted">What you have moved on this page, newest first:</p>}
-      {done.map((it, i) => (
-        <p key={numbers[i]} class="breakable">
-          {describe(it)}
-        </p>
-      ))}
+      {done.length > 0 && (
+        <>
+          <p class="muted">What you have moved on this page, newest first:</p>
+          <ul class="list">
+            {done.map((it) => (
+              <li key={it.key}>
+                <span class="grow breakable">
+                  {describe(it)}
+                  <div class="muted">Went through{it.time && ` on ${formatTime(it.time)}`}</div>
+                </span>
+              </li>
+            ))}
+          </ul>
+        </>
+      )}
       {Boolean(past.error ?? open.error) && (
         <p class="muted">The ledger has not said what you have moved, or begun to.</p>
       )}
-      <Failure error={opener.error} />
-      <div class="row">
-        {!vault.hasAll(secret) && (
-          <button
-            type="button"
-            class="quiet"
-            disabled={opener.busy}
-            onClick={() => opener.open(secret)}
-          >
-            Open their amounts
-          </button>
-        )}
-        {count < nextNumber - 1 && (
-          <button type="button" class="quiet" onClick={() => setCount(4 * count)}>
-            List more
-          </button>
-        )}
-      </div>
+      <Failure error={opening.error} />
+      {(closed.length > 0 || past.result?.hasMore) && (
+        <div class="row">
+          {closed.length > 0 && (
+            <button type="button" class="quiet" disabled={opening.busy} onClick={openAmounts}>
+              Open their amounts
+            </button>
+          )}
+          {past.result?.hasMore && (
+            <button type="button" class="quiet" onClick={() => setCount(4 * count)}>
+              List more
+            </button>
+          )}
+        </div>
+      )}
     </>
   )
 }

@@ -2,31 +2,46 @@
 
 import type { Token } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
-import { type Address, getAddress, isAddressEqual } from 'viem'
-import { hasCode, refuseSample } from '../firm/accounts.ts'
-import { asAnyone } from '../firm/client.ts'
+import { type Address, isAddress } from 'viem'
+import type { Employee } from '../firm/relayer.ts'
 import { exactDollars, formatMicros, parseAddress, parseMicros } from '../format.ts'
-import type { Session, Visitor } from '../session.ts'
+import type { Session } from '../session.ts'
+import { POLL_MS } from '../site.ts'
 import { Amount } from '../ui/Amount.tsx'
-import { useTask } from '../ui/hooks.ts'
+import { useLoad, usePoll, useTask } from '../ui/hooks.ts'
 import { Card, Failure, Notice } from '../ui/parts.tsx'
 import { TextField } from '../ui/TextField.tsx'
+import { useVault } from '../ui/vault.ts'
 import { ClaimForm } from './ClaimForm.tsx'
-import { type Movement, move, nextNumber, type Payer, plainBalance } from './movements.ts'
-import { Record } from './Record.tsx'
+import { EarlierTokensSearch } from './EarlierTokens.tsx'
+import {
+  type DoneLine,
+  type Holdings,
+  holdingsOf,
+  isOutdated,
+  latestLines,
+  openableLines,
+  secretAmountsOf,
+} from './history.ts'
+import { letReaderOpen, type Movement, move, nextNumber, plainBalance } from './movements.ts'
+import { LINES_AT_ONCE, Record } from './Record.tsx'
+import { confirmedRecipient } from './recipient.ts'
 
 type Props = {
-  title?: string
   visitor: Session
-  /** The key that holds the money, if the visitor's wallet is a contract. */
-  holder?: Visitor
-  payer?: Payer
+  /** The worker whose gas the relayer may pay. */
+  payer?: Employee
   /** Without one, the visitor is asked for it. */
   address?: Address
-  /** A balance is hidden again when this changes. */
-  holdsFor?: string
 }
-type Seen = { token: Token; number: number; balance: bigint; plain: bigint; holdsFor?: string }
+type Seen = {
+  token: Token
+  number: number
+  holdings: Holdings
+  balance: bigint
+  plain: bigint
+  latest: DoneLine[]
+}
 
 const VERBS = {
   transfer: ['Send', 'sent'],
@@ -34,76 +49,83 @@ const VERBS = {
   wrap: ['Deposit', 'deposited'],
 } as const
 
-async function confirmedRecipient(visitor: Session, text: string, amount: bigint) {
-  const to = parseAddress(text.trim(), "the recipient's address")
-  refuseSample(visitor, to)
-  const keys = await asAnyone(visitor)('keys', to)
-  if (keys && ![keys.owner, keys.reader].some((it) => isAddressEqual(it, to)))
-    throw new Error(
-      `That worker's key was replaced, and may be lost, so nothing was sent. ${getAddress(keys.owner)} has taken over.`,
-    )
-  if (await hasCode(visitor, to))
-    throw new Error(
-      'That address is a contract, which has no key to read or spend this money with.',
-    )
-  if (!confirm(`Send ${formatMicros(amount)} to ${to}? It cannot be taken back.`))
-    throw new Error('Nothing was sent now.')
-  return to
-}
-
 /** The balance just as it is shown has one meaning, even if it is `$1.125`. */
 function amountOf(text: string, balance: bigint): bigint {
   const isAll = [formatMicros(balance), exactDollars(balance)].includes(text.trim())
   return isAll && balance > 0n ? balance : parseMicros(text)
 }
 
-export function TokenCard({
-  title = 'Your money',
-  visitor,
-  holder = visitor,
-  payer,
-  address,
-  holdsFor,
-}: Props) {
-  const [typedToken, setToken] = useState(
-    new URLSearchParams(location.search).get('token') ?? visitor.network.token ?? '',
+export function TokenCard({ address, ...props }: Props) {
+  const [typed, setTyped] = useState(
+    new URLSearchParams(location.search).get('token') ?? props.visitor.network.token ?? '',
   )
+  const token = address ?? typed.trim()
+  return (
+    <Card title="Your money">
+      {!address && (
+        <TextField
+          label="The address of a confidential token"
+          placeholder="0x…"
+          value={typed}
+          onInput={setTyped}
+        />
+      )}
+      <Money key={token} {...props} typedToken={token} />
+    </Card>
+  )
+}
+
+function Money({ visitor, payer, typedToken }: Omit<Props, 'address'> & { typedToken: string }) {
   const [typedAmount, setAmount] = useState('')
   const [recipient, setRecipient] = useState('')
-  const [looking, moving] = [useTask<Seen>(), useTask<string>()]
-  const seen = looking.result?.holdsFor === holdsFor ? looking.result : undefined
-
+  const [looking, moving, vault] = [useTask<Seen>(), useTask<string>(), useVault()]
   const find = () =>
-    holder.wallet.verifyToken({
-      address: address ?? parseAddress(typedToken.trim(), "the token's address"),
-    })
+    visitor.wallet.verifyToken({ address: parseAddress(typedToken, "the token's address") })
+  // Whatever fails here fails again, and is shown, when the balance is asked for.
+  const { result: token } = useLoad(async () => (isAddress(typedToken) ? find() : undefined), [])
+  const { data: now } = usePoll(async () => token && holdingsOf(visitor, token), 4 * POLL_MS, [
+    token,
+  ])
+  const seen = looking.result
+  const hasChanged = seen && isOutdated(seen.holdings, now)
+
   const look = () =>
     looking.start(async (_, signal) => {
       const token = await find()
-      const number = await nextNumber(holder, token)
-      const balance = await holder.wallet.getTokenBalance({ token, signal })
-      return {
+      await letReaderOpen(visitor, { token, signal }, payer)
+      const number = await nextNumber(visitor, token)
+      const [holdings, latest, plain] = await Promise.all([
+        holdingsOf(visitor, token),
+        latestLines(visitor, token, number, LINES_AT_ONCE),
+        plainBalance(visitor, token, visitor.address),
+      ])
+      const balance = await visitor.wallet.getTokenBalance({
         token,
-        number,
-        balance,
-        plain: await plainBalance(holder, token, visitor.address),
-        holdsFor,
-      }
+        reader: visitor.reader,
+        alongside: secretAmountsOf(await openableLines(visitor, latest)),
+        onValues: vault.put,
+        signal,
+      })
+      return { token, number, holdings, balance, plain, latest }
     })
-  const start = (kind: Movement['kind'], { token, number, balance, plain }: Seen) =>
+  const start = (kind: Movement['kind'], { token, number, balance, plain, latest }: Seen) =>
     moving.start(async (_, signal) => {
+      const most = kind === 'wrap' ? await plainBalance(visitor, token, visitor.address) : balance
       const amount = amountOf(typedAmount, kind === 'wrap' ? plain : balance)
       if (kind !== 'transfer' && recipient.trim())
         throw new Error(
           'That is only between your own balances. Empty the recipient, or press Send.',
         )
+      if (amount > most && !hasChanged)
+        throw new Error(
+          `Your ${kind === 'wrap' ? 'plain ' : ''}balance is too small: it is ${formatMicros(most)}.`,
+        )
       const to =
-        kind === 'transfer' ? await confirmedRecipient(visitor, recipient, amount) : visitor.address
-      const { wasDoneBefore, fee } = await move(
-        holder,
-        { token, number, kind, amount, to, signal },
-        payer,
-      )
+        kind === 'transfer'
+          ? await confirmedRecipient(visitor, { token, typed: recipient, amount, latest, vault })
+          : visitor.address
+      const movement = { token, number, kind, amount, to, signal }
+      const { wasDoneBefore, fee } = await move(visitor, movement, payer)
       setAmount('')
       setRecipient('')
       look()
@@ -115,35 +137,20 @@ export function TokenCard({
         ? `${words} Only ${formatMicros(amount - fee)} arrived: the ERC-20 took a fee of ${formatMicros(fee)}.`
         : words
     })
-  const kinds = (['transfer', 'unwrap', 'wrap'] as const).filter(
-    (kind) => kind !== 'wrap' || isAddressEqual(holder.address, visitor.address),
-  )
   const show = () => {
     moving.reset()
     // Or a payment whose outcome was unknown would be one press away from being made again.
     setAmount('')
     look()
   }
-  const choose = (text: string) => {
-    setToken(text)
-    looking.reset()
-  }
   return (
-    <Card title={title}>
-      {!address && (
-        <TextField
-          label="The address of a confidential token"
-          placeholder="0x…"
-          value={typedToken}
-          onInput={choose}
-        />
-      )}
+    <>
       <div class="row apart">
         <div>
           <div class="figure">
-            <Amount micros={seen?.balance} />
+            <Amount micros={hasChanged ? undefined : seen?.balance} />
           </div>
-          <div class="muted">encrypted</div>
+          <div class="muted">{hasChanged ? 'It has changed. Show it again.' : 'encrypted'}</div>
         </div>
         <button type="button" disabled={looking.busy || moving.busy} onClick={show}>
           Show balance
@@ -155,8 +162,8 @@ export function TokenCard({
       {seen && !moving.busy && (
         <>
           <p class="muted">
-            Your plain balance is {formatMicros(seen.plain)}. Both are in the ERC-20{' '}
-            <code>{seen.token.asset}</code>, and worth what that is.
+            {!hasChanged && `Your plain balance is ${formatMicros(seen.plain)}. `}Both balances are
+            in the ERC-20 <code>{seen.token.asset}</code>, and worth what that is.
           </p>
           <TextField
             label="Amount, in dollars"
@@ -171,7 +178,7 @@ export function TokenCard({
             onInput={setRecipient}
           />
           <div class="row">
-            {kinds.map((kind) => (
+            {(['transfer', 'unwrap', 'wrap'] as const).map((kind) => (
               <button key={kind} type="button" onClick={() => start(kind, seen)}>
                 {VERBS[kind][0]}
               </button>
@@ -181,12 +188,15 @@ export function TokenCard({
             Anyone can see whom you send to, but not how much. Withdrawing to your plain balance and
             depositing from it show their amounts.
           </p>
-          <Record holder={holder} token={seen.token} nextNumber={seen.number} />
         </>
       )}
       {moving.result && <Notice tone="good">{moving.result}</Notice>}
       <Failure error={moving.error ?? looking.error} />
-      <ClaimForm holder={holder} payer={payer} find={find} onClaimed={show} />
-    </Card>
+      {token && !moving.busy && (
+        <Record visitor={visitor} token={token} payer={payer} vault={vault} version={now?.mark} />
+      )}
+      <ClaimForm holder={visitor} payer={payer} find={find} onClaimed={show} />
+      {token && visitor.reader && <EarlierTokensSearch session={visitor} token={token.address} />}
+    </>
   )
 }

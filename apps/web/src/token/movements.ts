@@ -10,59 +10,45 @@ import {
   type Token,
   TokenRefusedError,
   TransactionUnknownError,
+  tokenAbi,
 } from '@veilpay/sdk'
 import {
   type Address,
   BaseError,
   ContractFunctionRevertedError,
   erc20Abi,
+  type Hex,
   keccak256,
-  parseAbi,
   stringToHex,
   zeroAddress,
 } from 'viem'
 import { type Employee, NotRelayedError, needsRelayer, relay } from '../firm/relayer.ts'
-import type { Sender } from '../firm/sender.ts'
 import { noGas, pausesWhileMoving } from '../payroll/contract.ts'
 import type { Visitor } from '../session.ts'
 
-export const abi = parseAbi([
-  'struct Movement { uint8 kind; address to; uint64 shown; bytes32 amount; }',
-  'struct Spend { Movement movement; bytes32 key; bytes32 balance; bytes32 rest; uint64 expiresAt; }',
-  'function movementOf(address account, bytes32 key) view returns (Movement)',
-  'function formerUserOf(address account, bytes32 key) view returns (address)',
-  'function spendOf(address account, bytes32 check) view returns (Spend)',
-  'function confidentialBalanceOf(address account) view returns (bytes32)',
-  'event SpendRequested(address indexed from, bytes32 indexed check)',
-])
-
+/** A number tells nobody anything, so it needs no secret. */
 const referenceOf = (number: number) => `page-${number}`
+export const keyOf = (number: number): Hex => keccak256(stringToHex(referenceOf(number)))
 
-export function movementOf(
-  { ledger, address }: Visitor,
-  token: Token,
-  number: number,
-  tag: NewestTag = 'finalized',
-) {
-  const args = [address, keccak256(stringToHex(referenceOf(number)))] as const
-  const call = { address: token.address, abi, functionName: 'movementOf', args } as const
-  return readNewest(ledger, tag, (at) => ledger.readContract({ ...call, ...at }))
-}
+/** The answer of a view that the token lacks until its network is upgraded. */
+export const unlessEarlierCode =
+  <T>(answer: T) =>
+  (error: unknown) =>
+    error instanceof BaseError && error.walk((it) => it instanceof ContractFunctionRevertedError)
+      ? answer
+      : Promise.reject(error)
 
 /** By the holder, or by a key whose tokens it has taken over. */
 async function isUsed(holder: Visitor, token: Token, number: number, tag: NewestTag = 'finalized') {
-  if ((await movementOf(holder, token, number, tag)).kind !== 0) return true
-  const args = [holder.address, keccak256(stringToHex(referenceOf(number)))] as const
-  const call = { address: token.address, abi, functionName: 'formerUserOf', args } as const
-  const former = await readNewest(holder.ledger, tag, (at) =>
-    holder.ledger.readContract({ ...call, ...at }),
-  ).catch(
-    // The code of 0.2.0 lacks that view.
-    (error: unknown) =>
-      error instanceof BaseError && error.walk((it) => it instanceof ContractFunctionRevertedError)
-        ? zeroAddress
-        : Promise.reject(error),
+  const { ledger, address } = holder
+  const call = { address: token.address, abi: tokenAbi, args: [address, keyOf(number)] } as const
+  const own = await readNewest(ledger, tag, (at) =>
+    ledger.readContract({ ...call, functionName: 'movementOf', ...at }),
   )
+  if (own.kind !== 0) return true
+  const former = await readNewest(ledger, tag, (at) =>
+    ledger.readContract({ ...call, functionName: 'formerUserOf', ...at }),
+  ).catch(unlessEarlierCode(zeroAddress))
   return former !== zeroAddress
 }
 
@@ -101,32 +87,32 @@ export const plainBalance = ({ ledger }: Visitor, token: Token, owner: Address):
 
 export type Movement = Omit<MoveTokensParameters, 'reference'> & { number: number }
 
-/** How a holder gets gas: from the relayer, as a worker of a firm that pays in the token, or from its own wallet. */
-export type Payer = Employee | Sender
-
-/** `undefined` if the holder pays for its own gas. */
-export async function relayFor(
-  holder: Visitor,
-  {
-    token: { address: to },
-    signal: stop = new AbortController().signal,
-  }: Pick<Movement, 'token' | 'signal'>,
-  payer?: Payer,
-): Promise<Movement['relay']> {
-  if (payer && 'send' in payer)
-    return async (data) =>
-      (await payer.send({ to, data, isExact: true }, { stop, stepsLeft: 0 })).transactionHash
-  if (payer && (await needsRelayer(holder))) return (data) => relay(holder, to, data, payer)
-  if ((await holder.ledger.getBalance({ address: holder.address })) === 0n)
+/** The relayer pays for a worker of a firm that pays in the token. `undefined` if the holder pays for itself. */
+export async function relayFor(holder: Visitor, token: Token, payer?: Employee) {
+  if (payer && (await needsRelayer(holder)))
+    return (data: Hex) => relay(holder, token.address, data, payer)
+  // A contract wallet's gas is paid by whoever sends for it.
+  if (!holder.reader && (await holder.ledger.getBalance({ address: holder.address })) === 0n)
     throw noGas(holder.address)
   return undefined
 }
 
-export async function move(holder: Visitor, { number, ...movement }: Movement, payer?: Payer) {
-  const isPaidFor = movement.kind !== 'wrap' || (payer && 'send' in payer)
-  movement.relay = await relayFor(holder, movement, isPaidFor ? payer : undefined)
+/** Has the token grant a contract wallet's reader its balance, and the amounts under `keys`. It sends only what is lacking. */
+export async function letReaderOpen(
+  holder: Visitor,
+  what: { token: Token; keys?: Hex[]; signal: AbortSignal },
+  payer?: Employee,
+) {
+  const { reader, wallet } = holder
+  if (!reader) return
+  await wallet.setTokenReader({ ...what, reader, relay: await relayFor(holder, what.token, payer) })
+}
+
+export async function move(holder: Visitor, { number, ...movement }: Movement, payer?: Employee) {
+  const relay = await relayFor(holder, movement.token, movement.kind === 'wrap' ? undefined : payer)
+  const how = { reference: referenceOf(number), keyedBy: 'nobody', reader: holder.reader } as const
   try {
-    return await holder.wallet.moveTokens({ ...movement, reference: referenceOf(number) })
+    return await holder.wallet.moveTokens({ ...movement, ...how, relay })
   } catch (cause) {
     if (cause instanceof TransactionUnknownError)
       throw new Error(

@@ -2,7 +2,6 @@
 
 import { createRequire } from 'node:module'
 import { SafeAppProvider } from '@safe-global/safe-apps-provider'
-import type { Page } from 'playwright-core'
 import {
   type Abi,
   type Address,
@@ -17,7 +16,7 @@ import {
 } from 'viem'
 import { sign } from 'viem/accounts'
 import { giveGas, type Somebody } from './office.ts'
-import { net } from './stage.ts'
+import { browser, net } from './stage.ts'
 
 const built = (path: string): { abi: Abi; bytecode: Hex } =>
   createRequire(import.meta.url)(
@@ -62,13 +61,12 @@ export async function deploySafe(owners: [Somebody, ...Somebody[]]): Promise<Add
 }
 
 /** `signers` are the two owners who are at hand. */
-export function providerOf(address: Address, signers: [Somebody, Somebody], isOnChain = false) {
+export function providerOf(address: Address, signers: [Somebody, Somebody]) {
   const [client, { chainId }] = [net.walletOf(signers[0].key), net.network]
   const inOrder = [...signers].sort((a, b) => (BigInt(a.address) < BigInt(b.address) ? -1 : 1))
   const signAll = async (hash: Hash) =>
     concat(await Promise.all(inOrder.map(({ key }) => sign({ hash, privateKey: key, to: 'hex' }))))
   const signMessage = async (message: Hash) => {
-    if (isOnChain) return { safeTxHash: message }
     const types = { SafeMessage: [{ name: 'message', type: 'bytes' }] }
     const domain = { chainId, verifyingContract: address }
     return {
@@ -112,7 +110,15 @@ export function providerOf(address: Address, signers: [Somebody, Somebody], isOn
   }
 }
 
-export async function installSafe(page: Page, ...safe: Parameters<typeof providerOf>) {
-  await page.exposeFunction('askWallet', providerOf(...safe).request)
+/** A page in a browser of its own. `signatures` grows as Safe's public list of its messages would. */
+export async function pageOfSafe(...safe: Parameters<typeof providerOf>) {
+  const [page, provider, signatures] = [await browser.newPage(), providerOf(...safe), [] as Hex[]]
+  page.on('dialog', (dialog) => dialog.accept())
+  await page.exposeFunction('askWallet', async (call: { method: string }) => {
+    const answer = await provider.request(call)
+    if (call.method.includes('sign')) signatures.push(answer)
+    return answer
+  })
   await page.addInitScript('window.ethereum = { request: (call) => window.askWallet(call) }')
+  return { page, signatures }
 }

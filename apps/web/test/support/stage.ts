@@ -1,7 +1,15 @@
 /** A network and a browser of their own, for the tests of one file or for one test. */
 
+import { execFileSync } from 'node:child_process'
+import { mkdtempSync, readFileSync, rmSync } from 'node:fs'
+import { tmpdir } from 'node:os'
+import { join } from 'node:path'
 import { afterAll, beforeAll, onTestFinished } from 'vitest'
-import { type Localnet, startLocalnet } from '../../../../sdk/test/support/localnet.ts'
+import {
+  inRepository,
+  type Localnet,
+  startLocalnet,
+} from '../../../../sdk/test/support/localnet.ts'
 import { type Browser, launch } from './browser.ts'
 
 /** Each test file has its own copy of this module. */
@@ -27,4 +35,24 @@ export function startForFile(shape?: string, sample?: string[]) {
 export function startForTest(shape?: string) {
   onTestFinished(stop)
   return start(shape)
+}
+
+/** The same on a copy of one of `testing/frozen`. Gives what its `.json` says, and its parties' keys. */
+export function thawForFile(name: string) {
+  const [frozen, dir] = [
+    inRepository(`testing/frozen/${name}`),
+    mkdtempSync(join(tmpdir(), 'veilpay-')),
+  ]
+  beforeAll(async () => {
+    execFileSync('tar', ['-xf', `${frozen}.tar.xz`, '--exclude', 'clock'], { cwd: dir })
+    net = await startLocalnet('--pad-scale 0', join(dir, '.veilpay'))
+    browser = await launch(net)
+  })
+  afterAll(() => stop().finally(() => rmSync(dir, { recursive: true })))
+  const { firms, parties } = JSON.parse(readFileSync(`${frozen}.json`, 'utf8'))
+  const party = (name: string) => ({
+    key: readFileSync(join(dir, `${name}.key`), 'utf8').trim() as `0x${string}`,
+    address: parties[name],
+  })
+  return { firms, parties, party }
 }

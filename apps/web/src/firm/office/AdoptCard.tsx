@@ -4,7 +4,7 @@ import { useState } from 'preact/hooks'
 import { parseAddress } from '../../format.ts'
 import { Card, Notice } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
-import { parsePayees, withPurse } from '../payees.ts'
+import { parsePayees } from '../payees.ts'
 import type { Books } from './books.ts'
 import { carryOut, JobState, useJob } from './job.tsx'
 import { PayeeFields } from './Payees.tsx'
@@ -22,7 +22,7 @@ export function AdoptCard({ office, summary }: Books) {
     job.start(async (watch) => {
       setAsked(true)
       const token = summary.token ?? parseAddress(typed.trim(), "the token's address")
-      const named = await withPurse(session, summary.reader, parsePayees(session, payees))
+      const named = parsePayees(session, payees)
       const order = { job: { adopt_token: { token, payees: named } } }
       const { asset } = await wallet.verifyToken({ address: token })
       if (

@@ -3,14 +3,12 @@
  * figures against the steps and the ledger, so what is shown here is all that a signature can allow.
  */
 
-import { useRef } from 'preact/hooks'
-import type { Session } from '../../session.ts'
+import { useMemo } from 'preact/hooks'
 import { POLL_MS } from '../../site.ts'
 import { download } from '../../ui/download.ts'
 import { usePoll, useTask } from '../../ui/hooks.ts'
 import { Card, Failure, Notice } from '../../ui/parts.tsx'
-import { hasCode } from '../accounts.ts'
-import { asAnyone, asSigner, deriveReaders, newReader, type Office } from '../client.ts'
+import { asAnyone, asSigner, type Office } from '../client.ts'
 import type { Watch } from '../host.ts'
 import { finishBeforeMove } from '../predecessor.ts'
 import type { Contents, Described, Due, ProposalFile, ProposalStatus } from '../types.ts'
@@ -125,25 +123,11 @@ function Request({ request, summary, action, ask, act, start, onClose }: Request
   )
 }
 
-async function approverOf(session: Session) {
-  const reader = (await hasCode(session, session.address))
-    ? newReader(await deriveReaders(session))
-    : undefined
-  return { ask: asSigner(session, reader), key: reader?.address ?? session.address }
-}
-
 export function CountersignCard({ session, summary }: Visit) {
-  const approver = useRef<Awaited<ReturnType<typeof approverOf>>>()
-  const signIn = async () => {
-    approver.current ??= await approverOf(session)
-    return approver.current
-  }
-  const read: Props['read'] = async (text, watch) => {
-    const { ask, key } = await signIn()
-    return ask('describe', [text, key], watch)
-  }
+  const ask = useMemo(() => asSigner(session), [session])
+  const key = (session.reader ?? session).address
+  const read: Props['read'] = (text, watch) => ask('describe', [text, key], watch)
   const act: Props['act'] = async (proposal, _, watch) => {
-    const { ask, key } = await signIn()
     const signed = await ask('countersign', [proposal, key], watch)
     download('approved.json', JSON.stringify(signed), 'application/json')
     const words = 'You have approved it. Give approved.json to the employer, who sends it.'
@@ -154,7 +138,7 @@ export function CountersignCard({ session, summary }: Visit) {
       label="Choose the employer's request.json"
       action="Check and approve"
       summary={summary}
-      ask={asSigner(session)}
+      ask={ask}
       read={read}
       act={act}
     />

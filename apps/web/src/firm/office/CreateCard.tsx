@@ -1,16 +1,18 @@
 import { useState } from 'preact/hooks'
 import { type Address, getAddress } from 'viem'
-import { parseAddress, parseYear } from '../../format.ts'
+import { explain } from '../../explain.ts'
+import { parseAddress, parseRecipient, parseYear } from '../../format.ts'
 import { visitWith } from '../../session.ts'
 import type { Site } from '../../site.ts'
 import { useTask } from '../../ui/hooks.ts'
 import { Failure } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
 import type { Wallet } from '../../wallets.ts'
-import { createFirm } from '../client.ts'
+import { asSigner, createFirm } from '../client.ts'
 import { parsePayees } from '../payees.ts'
 import { PayeeFields } from './Payees.tsx'
 import { percentsOf, RateFields } from './RateFields.tsx'
+import { checkSpare } from './SpareCards.tsx'
 
 export type CreateProps = {
   site: Site
@@ -24,6 +26,7 @@ export function CreateCard({ site, wallets, onCreated }: CreateProps) {
   const [rates, setRates] = useState(['', '', '', ''])
   const [token, setToken] = useState<string>(site.network.token ?? '')
   const [payees, setPayees] = useState<string[]>([])
+  const [typedSpare, setSpare] = useState('')
   const task = useTask<void>()
   const create = (wallet: Wallet) =>
     task.start(async () => {
@@ -36,7 +39,17 @@ export function CreateCard({ site, wallets, onCreated }: CreateProps) {
             payees: parsePayees(visitor, payees),
           }
         : undefined
-      onCreated(getAddress((await createFirm(visitor, { ...firm, backing })).address), wallet)
+      const spare = typedSpare.trim() && parseRecipient(typedSpare.trim(), "the spare's address")
+      if (spare) checkSpare(visitor, spare)
+      const address = getAddress((await createFirm(visitor, { ...firm, backing })).address)
+      if (spare) {
+        const ask = asSigner({ ...visitor, firm: address })
+        await ask('name_spare', { spare, tokens_follow: true }).catch((cause: unknown) => {
+          const rest = 'The firm exists, but has no spare yet. Press again to finish.'
+          throw new Error(`${explain(cause)} ${rest}`, { cause })
+        })
+      }
+      onCreated(address, wallet)
     })
   if (wallets.length === 0) return null
   return (
@@ -56,6 +69,12 @@ export function CreateCard({ site, wallets, onCreated }: CreateProps) {
           onInput={setToken}
         />
         {token.trim() && <PayeeFields payees={payees} onInput={setPayees} />}
+        <TextField
+          label="A spare key of yours, which can take over the firm and your tokens"
+          placeholder="None: if you lose your key, the firm can never pay again"
+          value={typedSpare}
+          onInput={setSpare}
+        />
         {wallets.map((wallet) => (
           <button key={wallet.id} type="button" disabled={task.busy} onClick={() => create(wallet)}>
             Create with {wallet.name}

@@ -5,7 +5,7 @@ import { type Address, getAddress, type Hex, isAddress, isAddressEqual, isHex } 
 import { useTask } from '../../ui/hooks.ts'
 import { Card, Failure } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
-import { asAnyone, asSigner, deriveReaderTwice } from '../client.ts'
+import { asAnyone, asSigner, newReader } from '../client.ts'
 import type { Job } from '../types.ts'
 import type { Books, Visit } from './books.ts'
 import { carryOut, JobState, useJob } from './job.tsx'
@@ -49,7 +49,7 @@ export function ConsentCard({ session, summary }: Visit) {
     })
   const present = { ...summary, consents: {} }
   const asEmployer = async () => {
-    const { address: reader } = await deriveReaderTwice(session)
+    const { address: reader } = await newReader(session)
     return { ...present, employer: me, reader }
   }
   const underNewEmployer = async () => {

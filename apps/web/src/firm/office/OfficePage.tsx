@@ -5,14 +5,14 @@ import { useEffect, useState } from 'preact/hooks'
 import { isAddressEqual } from 'viem'
 import type { Session } from '../../session.ts'
 import { POLL_MS } from '../../site.ts'
-import { PurseCard } from '../../token/PurseCard.tsx'
+import { TokenCard } from '../../token/TokenCard.tsx'
 import { useLoad, usePoll, useTask } from '../../ui/hooks.ts'
 import { Card, Failure, Notice } from '../../ui/parts.tsx'
 import { Tabs } from '../../ui/Tabs.tsx'
-import { deriveReaders, type Office, officeOf, type Readers, readerAmong } from '../client.ts'
-import { EarlierReader } from '../EarlierReader.tsx'
+import { type Office, officeOf, readerOf } from '../client.ts'
 import { Origin } from '../Origin.tsx'
 import { useSummary } from '../useSummary.ts'
+import { WalletSignIn } from '../WalletSignIn.tsx'
 import { AdoptCard } from './AdoptCard.tsx'
 import { FinishCard } from './ApprovalCards.tsx'
 import type { Books, Visit } from './books.ts'
@@ -25,56 +25,43 @@ import { PayeesCard } from './Payees.tsx'
 import { QuotaCard } from './QuotaCard.tsx'
 import { RunsCard } from './RunsCard.tsx'
 import { FirmCard, GasCard } from './SettingsCards.tsx'
+import { SpareCard } from './SpareCards.tsx'
 import { StaffCard, StaffFileCards } from './StaffCards.tsx'
 import { YearCard } from './YearCard.tsx'
 
 export function OfficePage({ session }: { session: Session }) {
   const { ask, summary, error } = useSummary(session, POLL_MS)
   if (!summary) return error ? <Failure error={error} /> : <p class="muted">Reading the ledger…</p>
-  const View = isAddressEqual(summary.employer, session.address) ? Unlocking : OutsiderView
+  const visit = { session, ask, summary }
   return (
     <>
       <Origin summary={summary} />
       <Failure error={error} />
-      <View key={summary.reader} session={session} ask={ask} summary={summary} />
+      {isAddressEqual(summary.employer, session.address) ? (
+        <WalletSignIn session={session} title="Open the books" as="employer" named={summary.reader}>
+          <Unlocking key={summary.reader} {...visit} />
+        </WalletSignIn>
+      ) : (
+        <OutsiderView key={summary.reader} {...visit} />
+      )}
     </>
   )
 }
 
 function Unlocking({ session, ...firm }: Visit) {
-  const unlocking = useTask<{ office: Office; readers: Readers; isReplacing?: boolean }>()
-  const open = () =>
-    unlocking.start(async () => {
-      const readers = await deriveReaders(session)
-      return { office: officeOf(session, readerAmong(readers, firm.summary.reader)), readers }
-    })
+  const unlocking = useTask<Office>()
+  const open = () => unlocking.start(async () => officeOf(session, await readerOf(session)))
   useEffect(open, [session])
-  if (unlocking.result) {
-    const { office, readers, isReplacing } = unlocking.result
-    const reader = office.sender.account
-    const replace = () =>
-      unlocking.start(async (_, signal) => {
-        await office.ask('secure_purse', null, { signal })
-        return { office: officeOf(session, readers.present), readers, isReplacing: true }
-      })
-    if (isAddressEqual(reader.address, firm.summary.reader))
-      return (
-        <>
-          <EarlierReader readers={readers} reader={reader} onReplace={replace} />
-          <OpenBooks {...firm} office={office} readers={readers} />
-        </>
-      )
+  const office = unlocking.result
+  if (office) {
+    if (isAddressEqual(office.sender.account.address, firm.summary.reader))
+      return <OpenBooks {...firm} office={office} />
     return (
       <div class="stack narrow">
-        {isReplacing ? (
-          <Notice tone="info">Make a code as the employer's new key, and paste it below.</Notice>
-        ) : (
-          <Notice tone="bad">
-            This wallet's signature does not give the key that reads for this firm. Use the wallet
-            that it was set up with. If the wallet has a new signer, make a code as the employer's
-            new key, and paste it below.
-          </Notice>
-        )}
+        <Notice tone="bad">
+          This wallet's signature does not give the key that reads for this firm. Use the wallet
+          that it was set up with. Or make a code as the employer's new key, and paste it below.
+        </Notice>
         <ConsentCard session={session} {...firm} />
         <OfficersCard office={office} summary={firm.summary} />
         {firm.summary.approver && (
@@ -96,13 +83,8 @@ function Unlocking({ session, ...firm }: Visit) {
   )
 }
 
-type OpenProps = Pick<Books, 'office' | 'ask' | 'summary'> & { readers: Readers }
-
-function OpenBooks({ office, ask, summary, readers }: OpenProps) {
+function OpenBooks({ office, ask, summary }: Pick<Books, 'office' | 'ask' | 'summary'>) {
   const { session } = office
-  // Once only, or a wallet that declines would be asked for gas again and again.
-  const securing = useTask<null>()
-  useEffect(() => securing.start((_, signal) => office.ask('secure_purse', null, { signal })), [])
   const readQuota = () => session.wallet.getQuota({ address: session.firm })
   const quota = usePoll(readQuota, POLL_MS, [session]).data
   const [reloads, setReloads] = useState(0)
@@ -124,7 +106,7 @@ function OpenBooks({ office, ask, summary, readers }: OpenProps) {
   return (
     <>
       {name && <h2>{name}</h2>}
-      <Failure error={people.error ?? runs.error ?? securing.error} />
+      <Failure error={people.error ?? runs.error} />
       <Tabs
         tabs={{
           Pay: columns(
@@ -145,17 +127,11 @@ function OpenBooks({ office, ask, summary, readers }: OpenProps) {
               <FirmCard {...books} />
               <AdoptCard {...books} />
               {summary.token && <PayeesCard {...books} />}
-              {summary.token && (
-                <PurseCard
-                  session={session}
-                  keys={{ sender: office.sender, readers }}
-                  address={summary.token}
-                  holdsFor={`${summary.treasury} ${summary.funded_runs} ${summary.awaits_funding}`}
-                />
-              )}
+              {summary.token && <TokenCard visitor={session} address={summary.token} />}
             </>,
             <>
               <OfficersCard {...books} />
+              <SpareCard {...books} session={session} askOfficer={office.ask} />
               <GasCard {...books} />
             </>,
           ),

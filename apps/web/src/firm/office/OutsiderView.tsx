@@ -10,6 +10,7 @@ import { useLoad, usePoll, useTask } from '../../ui/hooks.ts'
 import { Card, Failure, Notice } from '../../ui/parts.tsx'
 import { Statement } from '../../ui/Statement.tsx'
 import { TextField } from '../../ui/TextField.tsx'
+import { asSigner } from '../client.ts'
 import { columnsOf } from '../figures.ts'
 import { withTaxesBeforeMove } from '../predecessor.ts'
 import type { Taxes, Totals } from '../types.ts'
@@ -17,6 +18,7 @@ import { CountersignCard } from './ApprovalCards.tsx'
 import type { Visit } from './books.ts'
 import { ConsentCard } from './KeyCards.tsx'
 import { RunChooser, RunFigures } from './RunFigures.tsx'
+import { SpareCard, TakeOverCard } from './SpareCards.tsx'
 
 export function OutsiderView(visit: Visit) {
   const { approver } = visit.summary
@@ -24,6 +26,7 @@ export function OutsiderView(visit: Visit) {
   return (
     <div class="columns">
       <div class="stack">
+        <TakeOverCard {...visit} />
         {isApprover ? (
           <CountersignCard {...visit} />
         ) : (
@@ -33,7 +36,10 @@ export function OutsiderView(visit: Visit) {
           </>
         )}
       </div>
-      <ConsentCard {...visit} />
+      <div class="stack">
+        <ConsentCard {...visit} />
+        {isApprover && <SpareCard {...visit} askOfficer={asSigner(visit.session)} />}
+      </div>
     </div>
   )
 }

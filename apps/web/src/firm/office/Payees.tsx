@@ -2,7 +2,7 @@ import { useEdits } from '../../ui/edits.ts'
 import { useLoad } from '../../ui/hooks.ts'
 import { Card, Failure } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
-import { parsePayees, readPayees, withPurse } from '../payees.ts'
+import { parsePayees, readPayees } from '../payees.ts'
 import { LINE_LABELS, WITHHELD } from '../types.ts'
 import type { Books } from './books.ts'
 import { carryOut, JobState, useJob } from './job.tsx'
@@ -38,9 +38,8 @@ export function PayeesCard({ office, ask, summary }: Books) {
   const change = () =>
     job.start(async (watch) => {
       // The version is read first, so that it is never newer than the payees that stay.
-      const { terms_version: reviewed, reader } = await ask('summary', null)
-      const typed = parsePayees(session, edits.over(await readPayees(session)))
-      const order = { payees: await withPurse(session, reader, typed) }
+      const { terms_version: reviewed } = await ask('summary', null)
+      const order = { payees: parsePayees(session, edits.over(await readPayees(session))) }
       const outcome = await carryOut(office, order, watch, 'The payees are changed.', { reviewed })
       edits.forget()
       return outcome

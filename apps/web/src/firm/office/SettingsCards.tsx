@@ -75,7 +75,10 @@ export function GasCard({ office: { session, sender }, summary }: Books) {
     <Card title="Gas">
       <p>
         This page sends from a key of its own, so that a whole run takes one approval. Your wallet
-        gives that key its gas, and can open it from any browser.
+        gives that key its gas
+        {session.reader
+          ? '. Only this browser has that key, so return the gas before you use another.'
+          : ', and can open it from any browser.'}
         {wei !== undefined &&
           ` It has ${COINS.format(Number(formatEther(wei)))} of the ledger's coin left.`}
       </p>

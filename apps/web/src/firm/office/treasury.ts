@@ -54,7 +54,7 @@ export function deposit(books: Books, typed: Typed, watch: Watch): Promise<Outco
 }
 
 async function depositTokens({ office }: Books, address: Address, entry: Entry, watch: Watch) {
-  const [{ wallet, firm }, amount] = [office.session, microsOf(entry.cents)]
+  const [{ wallet, firm, reader }, amount] = [office.session, microsOf(entry.cents)]
   const [reference, colleagues] = await office.ask(
     'deposit_reference',
     [entry.cents, entry.reference],
@@ -66,6 +66,8 @@ async function depositTokens({ office }: Books, address: Address, entry: Entry, 
     to: firm,
     amount,
     reference,
+    keyedBy: entry.reference ? 'firm' : 'nobody',
+    reader,
     colleagues,
     signal: AbortSignal.any([watch.signal ?? [], watch.stop ?? []].flat()),
   })
@@ -87,10 +89,7 @@ export async function takeBack(
   watch: Watch,
 ): Promise<Outcome> {
   const entry = { ...typed, amount: exactDollars(parseMicros(typed.amount)) }
-  const [to, { withdrawal: replaces }] = await Promise.all([
-    ask('employers_purse', null),
-    ask('due', null),
-  ])
+  const [to, { withdrawal: replaces }] = [office.session.address, await ask('due', null)]
   if (replaces && !confirm('This calls off the withdrawal that is waiting. Go on?'))
     return UNCHANGED
   const order = { job: { withdraw: { ...entry, to, replaces } } }

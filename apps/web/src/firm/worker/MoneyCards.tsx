@@ -1,8 +1,6 @@
 import { readNewest } from '@veilpay/sdk'
-import { useState } from 'preact/hooks'
-import { isAddressEqual, type LocalAccount, parseAbi } from 'viem'
+import { parseAbi } from 'viem'
 import { formatMicros, microsOf } from '../../format.ts'
-import { visitAs } from '../../session.ts'
 import { POLL_MS } from '../../site.ts'
 import { TokenCard } from '../../token/TokenCard.tsx'
 import { usePoll, useTask } from '../../ui/hooks.ts'
@@ -14,13 +12,7 @@ const abi = parseAbi([
 ])
 
 /** In a firm with a token: the pay that waits in the firm, and the money that it becomes. */
-export function MoneyCards({
-  session,
-  ask,
-  summary,
-  record,
-  reader,
-}: Account & { reader?: LocalAccount }) {
+export function MoneyCards({ session, ask, summary, record }: Account) {
   const { ledger, firm } = session
   const call = {
     address: firm,
@@ -32,15 +24,11 @@ export function MoneyCards({
     readNewest(ledger, 'finalized', (at) => ledger.readContract({ ...call, ...at }))
   const { data, error, refresh } = usePoll(read, 2 * POLL_MS, [session])
   const collecting = useTask<string>()
-  const [collections, setCollections] = useState(0)
   if (!data || !summary.token) return <Failure error={error} />
-  const [funded, collected, to] = data
+  const [funded, collected] = data
   const collect = () =>
     collecting.start(async (_, signal) => {
-      const dollars = await ask('collect', record.reader, { signal }).finally(() => {
-        refresh()
-        setCollections((count) => count + 1)
-      })
+      const dollars = await ask('collect', null, { signal }).finally(refresh)
       const micros = microsOf(dollars)
       return micros > 0n
         ? `${formatMicros(micros)} collected.`
@@ -61,10 +49,8 @@ export function MoneyCards({
       </Card>
       <TokenCard
         visitor={session}
-        holder={reader && isAddressEqual(to, reader.address) ? visitAs(session, reader) : session}
         payer={{ firm, account: record.account }}
         address={summary.token}
-        holdsFor={`${collections} ${record.credit_version}`}
       />
     </>
   )
