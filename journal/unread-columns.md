@@ -28,7 +28,8 @@ The last two rows follow from the rule, and were not measured on those files.
 
 Comments, text boxes, other sheets and closing remarks have no header to remember and may be about one worker, so they are a Check of their own kind. Closing lines that begin like `Printed` or `Prepared by` count as titles.
 
-Titles are the one place where words are still looked for. Most exports have one, with the month in it, so neither asking each time nor remembering would do. They keep the checks for amounts, periods and currencies, and a short list of words for scales, drafts and times. **That is less than before:** `Stundenlohn` or a lone `Forint` in a title is now only quoted, and `Two Cents Media` needs a yes.
+Titles are the one place where words are still looked for. Most exports have one, with the month in it, so neither asking each time nor remembering would do. They keep the checks for amounts, periods, currencies, scales, drafts and times. Without the vocabulary, a firm's name is no longer told from those, so `Two Cents Media` needs a yes.
+The first version, `20b2bd8c`, also cut the words for times and units. `Rates per hour` and `Forint` then passed, which `45467612` had stopped, so they are back.
 
 ## What went wrong
 

@@ -10,7 +10,8 @@ const DOLLARS: &str = "usd us u s united states dollar dollars usdc usdt";
 /// Not all of ISO 4217, since its `ALL`, `TOP` and `TRY` are words.
 const OTHER_CURRENCIES: &str = "aed ars aud bdt bgn brl btc cad chf clp cny czk dkk egp eur gbp ghs hkd huf idr ils inr \
     isk jpy kes krw kwd kzt lkr mxn myr ngn nok nzd php pkr pln qar rmb rsd rub sek sgd thb twd uah vnd zar euros francs \
-    pesos pounds rupees sterling yen kr";
+    pesos pounds rupees sterling yen kr franken reais kronor kroner zloty rubles roubles shekels dirhams naira \
+    baht teur keur tchf tusd kusd";
 
 /// What marks the cents in a file. It is the same for all its amounts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

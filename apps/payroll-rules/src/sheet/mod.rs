@@ -32,6 +32,7 @@ mod reader;
 mod cuts;
 mod totals;
 
+mod times;
 mod titles;
 
 mod rows;

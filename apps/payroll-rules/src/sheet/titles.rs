@@ -13,6 +13,7 @@ use super::{
     field::Field,
     reader::{Objection, Reader},
     table::{Flaw, Record, Stands, Table, clipped, quoted},
+    times::days_in,
     totals::{Sums, says_total},
 };
 use crate::{
@@ -22,19 +23,13 @@ use crate::{
 };
 
 const SCALES: &str = "cents hundreds thousands millions 000s percent";
+/// What ISO 4217 lacks.
+const LONE_UNITS: &str =
+    "sterling renminbi yuan crowns tausend milliers lakhs tl rs rm k 000 x100 x1000 points shares";
+const BEFORE_UNIT: &str = "in en em amounts figures values salaries salary wages pay bonuses bonus";
 const NOT_DUE: &str = "draft proposed hold void ytd qtd cumulative";
 /// These count above the header of an amount, even in a row that looks like a title.
 const OTHER_SUMS: &str = "prior previous last next target budget budgeted proposed requested max maximum";
-/// The days that a salary is for. `p.a.` has a word `a`, which is why that is looked for apart.
-const TIMES: [(&str, u32); 7] = [
-    ("annual annually annum yearly year jährlich jahreslohn jahresgehalt annuel anual annuo jaarlijks", 365),
-    ("quarterly", 91),
-    ("biweekly bi fortnightly semimonthly semi", 14),
-    ("monthly", 30),
-    ("weekly", 7),
-    ("daily", 1),
-    ("hourly", 0),
-];
 /// A closing line that begins with one of these is about the file, and not about a worker.
 const ABOUT_THE_FILE: [&str; 16] = [
     "printed",
@@ -64,13 +59,14 @@ const WITHHELD: &str =
 const LAST_LATIN: char = '\u{24f}';
 const MAX_REMARKS: usize = 1000;
 
-/// The last two words of each other currency's name, such as `korean won`.
+/// The last word and the last two of each other currency's name, such as `forint` and `korean won`.
 static CURRENCIES: LazyLock<HashSet<String>> = LazyLock::new(|| {
     let names = (0..1000)
         .filter_map(Currency::from_numeric)
         .filter(|it| *it != Currency::USD && !it.is_fund() && !it.is_special())
         .map(|it| it.name().to_lowercase());
-    names.filter_map(|it| pairs(&it).pop()).collect()
+    let ends = |name: String| [pairs(&name).pop(), words(&name).last().map(String::from)];
+    names.flat_map(ends).flatten().filter(|it| !is_among(it, "dollar gold")).collect()
 });
 
 fn pairs(text: &str) -> Vec<String> {
@@ -85,6 +81,23 @@ fn has_money(cell: &str) -> bool {
     is_written_as_money(&Vec::from_iter(clipped(cell, 300).split(' ').filter(|it| !is_version(it))).join(" "))
 }
 
+/// A unit that could be any word or acronym counts alone, in brackets, or after a word for the pay.
+fn ends_in_unit(text: &str) -> bool {
+    let all = Vec::from_iter(words(text));
+    let (before, last) = match all[..] {
+        [] => return false,
+        [last] => (None, last),
+        [.., before, last] => (Some(before), last),
+    };
+    let is_in_place =
+        text.contains(&format!("({last})")) || before.is_none_or(|it| is_among(it, BEFORE_UNIT));
+    let name = last.to_lowercase();
+    is_in_place
+        && (is_among(last, LONE_UNITS)
+            || CURRENCIES.contains(name.strip_suffix('s').unwrap_or(&name))
+            || Currency::from_code(last).is_some_and(|it| it != Currency::USD))
+}
+
 /// After `Currency` or `Amounts in`, any word counts but dollars.
 fn names_other_unit(text: &str) -> bool {
     let is_of_amounts = has_any(text, "amounts figures values salaries bonuses");
@@ -97,6 +110,7 @@ fn names_other_unit(text: &str) -> bool {
     has_other_currency(text)
         || pairs(&text.to_lowercase().replace(" $", " dollar")).iter().any(|it| CURRENCIES.contains(it))
         || has_any(text, SCALES)
+        || ends_in_unit(text)
         || text.split('(').skip(1).any(is_other_code)
         || words(text).zip(words(text).skip(1)).any(|(one, next)| {
             (announces(one) && !says_dollars(next))
@@ -105,14 +119,6 @@ fn names_other_unit(text: &str) -> bool {
                     && !announces(one)
                     && !is_among(one, "in"))
         })
-}
-
-fn days_in(text: &str) -> Option<u32> {
-    let is_yearly = text.to_ascii_lowercase().contains("p.a");
-    // A year's number follows in `Tax year 2027`.
-    let is_meant = |word: &str| !is_among(word, "year") || has_any(text, "per") || text.contains("/y");
-    let has = |list| words(text).any(|word| is_among(word, list) && is_meant(word));
-    TIMES.iter().find(|&&(list, days)| has(list) || (is_yearly && days == 365)).map(|&(_, days)| days)
 }
 
 fn is_about_the_file(text: &str) -> bool {

@@ -21,6 +21,10 @@ fn a_title_that_names_another_unit_or_a_draft_needs_a_yes() {
         "Belopp i kr",
         "Pounds Sterling",
         "Swiss Francs",
+        "Forint",
+        "Bonuses SAR",
+        "Bonuses (x1000)",
+        "Paid in yuan",
         "Amounts in zorkmids",
         "Currency:,TZS",
         "Bonuses (TRY)",
@@ -63,10 +67,11 @@ fn any_other_title_is_quoted() {
 fn a_salary_for_another_time_than_the_firms_period_needs_a_yes() {
     let periods = ["2027-01", "2027-W05", "2027-01-01..2027-01-14"];
     for (fitting, titles) in [
-        (Some(0), &["Monthly wages"][..]),
-        (Some(1), &["Weekly Factory Wages", "Wallet,Weekly"]),
-        (Some(2), &["Biweekly", "Bi-weekly", "Semi-monthly"]),
+        (Some(0), &["Monthly wages", "Salaries per month", "mensual"][..]),
+        (Some(1), &["Weekly Factory Wages", "Wallet,Weekly", "Pay per week", "wöchentlich"]),
+        (Some(2), &["Biweekly", "Bi-weekly", "Semi-monthly", "Paid every two weeks", "quincenal"]),
         (None, &["Salaries p.a.", "Salary/year", "Jahreslohn", "Quarterly", "Annual Engineering Salaries"]),
+        (None, &["Rates per hour", "Stundenlohn", "Day rates", "par an"]),
     ] {
         for (title, (index, period)) in
             titles.iter().flat_map(|it| periods.iter().enumerate().map(move |at| (it, at)))
