@@ -12,6 +12,8 @@
 
 **Cost.** One transaction for a new signer.
 
-**The limit that stays.** A plain key that is lost cannot be replaced. A lost key and a silent one look alike, so whoever could replace it could steal with it. An independent review agreed. The tokens that a lost signer's own key held are [another matter](new-signer-loses-the-employers-money.md).
+**For a plain key,** [each officer can name a spare](../wallets-hold-their-money.md#officers-spares), which takes its office over. `create` offers one.
 
-**Test.** `e2e/clerks/lost_signers.rs`. Both officers' wallets lose their only signers while a run is held. The firm then releases it, reads its old register, knows its old references, and pays out its last dollar.
+**The limit that stays.** A plain key that is lost, with no spare named, cannot be replaced. A lost key and a silent one look alike, so whoever could replace it could steal with it.
+
+**Test.** `Spares.t.sol` and `e2e/clerks/lost_signers.rs`. Both officers' wallets lose their only signers while a run is held. The firm then releases it, reads its old register, knows its old references, and pays out its last dollar.

@@ -46,7 +46,7 @@ pub enum Why {
     NeedsKey,
     /// It got money for these others too, and nothing tells it apart.
     Shared(#[ts(as = "Vec<Hex>")] Vec<Address>),
-    /// The ledger no longer has the history that would show whether it did.
+    /// The ledger does not show whose they are: no firm paid them, or that history is pruned.
     Unchecked,
 }
 
@@ -81,11 +81,11 @@ impl<H: Host> Wallet<H> {
             }
             let needs_key =
                 !at_hand.contains(&key) && self.view(token::dedicatedToCall { key }).await?.is_zero();
-            match if needs_key {
-                Some(Why::NeedsKey)
-            } else {
-                doubt(&self.host, self.token, key, &[wallet]).await?
-            } {
+            let why = match needs_key {
+                true => Some(Why::NeedsKey),
+                false => doubt(&self.host, self.token, key, &[wallet]).await?,
+            };
+            match why {
                 Some(why) => left.push(Left { key, why }),
                 None => self.fetch(key).await?,
             }
@@ -167,8 +167,12 @@ pub(crate) async fn doubt<H: Host>(
         Err(Error::Host(HostError::Pruned)) => return Ok(Some(Why::Unchecked)),
         searched => _ = searched?,
     }
+    let is_theirs = owners.iter().any(|it| !it.is_zero() && parties.contains(it));
     parties.retain(|it| !it.is_zero() && *it != token && !owners.contains(it));
-    Ok((!parties.is_empty() || said == token).then(|| Why::Shared(parties.into_iter().collect())))
+    Ok(match parties.is_empty() && said != token {
+        true => (!is_theirs).then_some(Why::Unchecked),
+        false => Some(Why::Shared(parties.into_iter().collect())),
+    })
 }
 
 /// For whom a firm made a credit: the worker who collected, drew or was dismissed, or else its employer.

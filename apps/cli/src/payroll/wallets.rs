@@ -37,7 +37,7 @@ pub async fn sign_in(wallet: Option<&Wallet<Native>>, host: &Native, output: Out
                 format!("{key} holds tokens of several wallets: of this one{others}. Nothing tells them apart. {fetch}")
             }
             Why::Unchecked => format!(
-                "{key} holds tokens, and the ledger's history no longer shows whether all are this wallet's. {fetch}"
+                "{key} holds tokens, and the ledger does not show whether all are this wallet's. {fetch}"
             ),
         });
     }

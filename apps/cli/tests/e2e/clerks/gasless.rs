@@ -101,11 +101,11 @@ async fn spends_take_turns_with_any_clock_and_a_spare_key_gets_what_is_left() {
     veilpay(desk.dir(), &without_firm).await.failed(3, &format!("earlier key {ann}"));
     assert_shows(&desk.tokens("heir").await, &[("/balance", "50.00")]);
 
-    // A contract wallet takes over, and its signer gets the tokens.
+    // A contract wallet takes over, and gets the tokens.
     let wallet = desk.wallet_of("signer").await;
     desk.run("heir", &format!("recovery set {wallet} --with-tokens")).await.succeeded();
     desk.run("signer", &format!("recovery use {ann} --wallet {wallet}")).await.succeeded();
-    assert_shows(&desk.tokens("signer").await, &[("/balance", "50.00")]);
+    assert_eq!(desk.run("signer", &format!("token balance --wallet {wallet}")).await.json()["balance"], "50.00");
 
     // Past a helper, who hands nothing on, the references of the empty former keys still count.
     let line = format!("recovery set {} --without-tokens --wallet {wallet}", desk.party("last"));
