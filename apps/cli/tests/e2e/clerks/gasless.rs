@@ -105,7 +105,10 @@ async fn spends_take_turns_with_any_clock_and_a_spare_key_gets_what_is_left() {
     let wallet = desk.wallet_of("signer").await;
     desk.run("heir", &format!("recovery set {wallet} --with-tokens")).await.succeeded();
     desk.run("signer", &format!("recovery use {ann} --wallet {wallet}")).await.succeeded();
-    assert_eq!(desk.run("signer", &format!("token balance --wallet {wallet}")).await.json()["balance"], "50.00");
+    assert_eq!(
+        desk.run("signer", &format!("token balance --wallet {wallet}")).await.json()["balance"],
+        "50.00"
+    );
 
     // Past a helper, who hands nothing on, the references of the empty former keys still count.
     let line = format!("recovery set {} --without-tokens --wallet {wallet}", desk.party("last"));

@@ -37,7 +37,8 @@ async fn each_wallet_holds_its_own_tokens_and_its_next_signer_reads_and_spends_t
     pay(2).await;
     desk.as_wallet(worker, "collect").await.succeeded();
     pay(3).await;
-    assert_eq!(desk.as_wallet(employer, "token balance").await.json()["balance"], "7.00");
+    // With what was withheld for no other payee.
+    assert_eq!(desk.as_wallet(employer, "token balance").await.json()["balance"], "607.00");
     assert_eq!(desk.tokens("boss").await["balance"], "0.00");
 
     let guardian = identity_file::read(&desk.dir().join("boss")).unwrap().into();

@@ -76,12 +76,7 @@ impl Story {
     async fn check_tokens(&self, desk: &Desk, index: usize) {
         let (worker, person) = (self.worker(desk, index).await, &self.staff[index]);
         let key = person.keys.last().unwrap();
-        let uncollected = match worker.uncollected().await {
-            Err(Error::Unreadable(_)) if person.keys.len() > 1 => None,
-            found => Some(found.unwrap()),
-        };
-        let collected = worker.collect().await.unwrap();
-        assert_eq!(uncollected.unwrap_or(collected), collected);
+        assert_eq!(worker.uncollected().await.unwrap(), worker.collect().await.unwrap());
         let paid = sum(self.payments.iter().filter(|it| it.worker == index && it.run != 0 && !it.is_due));
         assert_eq!(desk.tokens_of(key).0, paid[NET] + person.ever_drawn);
     }

@@ -10,7 +10,7 @@ use futures::executor::block_on;
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use veilpay_payroll_client::{
-    Amounts, Error, Items, Job, NewTerms, Pay, PayPeriod, Payday, PaymentId, Worker,
+    Amounts, Error, Host, Items, Job, NewTerms, Pay, PayPeriod, Payday, PaymentId, Worker,
     abi::{Contract, Rates},
 };
 use veilpay_payroll_rules::Cents;
@@ -302,6 +302,9 @@ async fn play(seed: u64) {
     let mut is_released = code == Code::Present || has_approver || has_wallets;
     if is_released {
         story.desk.world.release(Code::Present);
+        if has_wallets {
+            story.desk.employer().await.name_reader(story.desk.party("boss").reader()).await.unwrap();
+        }
     }
     for step in 1..=STEPS {
         story.step(is_released).await;
