@@ -49,16 +49,17 @@ pub enum Command {
     Deposit {
         #[command(flatten)]
         order: Order,
-        #[command(flatten)]
-        to: Recipient,
+        /// The recipient [default: you]. It needs its checksum, unless it has been used on this ledger
+        #[arg(long, value_name = "ADDRESS")]
+        to: Option<Typed>,
     },
     /// Send an amount that only you and the recipient can read
     Send {
         #[command(flatten)]
         order: Order,
-        /// The recipient
-        #[arg(long, value_name = "ADDRESS", value_parser = recipient)]
-        to: Address,
+        /// The recipient. It needs its checksum, unless it has been used on this ledger
+        #[arg(long, value_name = "ADDRESS")]
+        to: Typed,
     },
     /// Turn tokens back into the ERC-20. Anyone can see this amount
     Withdraw {
@@ -73,8 +74,9 @@ pub enum Command {
         /// The address as it was mistyped
         #[arg(value_name = "ADDRESS")]
         typed: Address,
-        #[command(flatten)]
-        to: Recipient,
+        /// The address that was meant [default: you]
+        #[arg(long, value_name = "ADDRESS", value_parser = recipient)]
+        to: Option<Address>,
         #[command(flatten)]
         at: AtToken,
     },
@@ -92,13 +94,6 @@ pub struct Order {
     reference: String,
     #[command(flatten)]
     at: AtToken,
-}
-
-#[derive(Args)]
-pub struct Recipient {
-    /// The recipient [default: you]
-    #[arg(long, value_name = "ADDRESS", value_parser = recipient)]
-    to: Option<Address>,
 }
 
 #[derive(Args)]
@@ -218,15 +213,10 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             return output.result(&Report::Balance { balance, plain, asset: token.asset(), uncollected });
         }
         Command::Remit(at) => return output.result(&remit(&at, output).await?),
-        Command::Deposit { order, to } => (Movement::Wrap, order, to.to),
+        Command::Deposit { order, to } => (Movement::Wrap, order, to),
         Command::Send { order, to } => (Movement::Transfer, order, Some(to)),
-        Command::Claim { typed, to, at } => return output.result(&claim(&at, typed, to.to, output).await?),
-        Command::Withdraw { order, to } => {
-            if let Some(to) = to.filter(|it| !it.has_checksum) {
-                refuse_unused(&order.at.party, to.address).await?;
-            }
-            (Movement::Unwrap, order, to.map(|it| it.address))
-        }
+        Command::Claim { typed, to, at } => return output.result(&claim(&at, typed, to, output).await?),
+        Command::Withdraw { order, to } => (Movement::Unwrap, order, to),
     };
     let holder = order.at.open(output).await?;
     let host = holder.host.clone();
@@ -238,15 +228,19 @@ async fn move_money(
     mut holder: Holder,
     movement: Movement,
     order: &Order,
-    to: Option<Address>,
+    typed: Option<Typed>,
     output: Output,
 ) -> Result<Report> {
-    let to = to.unwrap_or(holder.owner);
+    let to = typed.map_or(holder.owner, |it| it.address);
+    let is_vouched_for = typed.is_none_or(|it| it.has_checksum) || to == holder.signer.address();
     if movement == Movement::Wrap {
         holder.owner = holder.signer.address();
     }
     let account = holder.account(&order.at).await?;
-    let Holder { token, worker, .. } = holder;
+    let Holder { token, worker, host, .. } = holder;
+    if !is_vouched_for && !account.has_used(&order.reference).await.map_err(of_token)? {
+        refuse_unused(host.client(), to).await?;
+    }
     output.progress("Waiting for finality");
     // Whether or not the spend needs the pay, or the ledger would show a bound on its amount.
     if let Some(worker) = worker.filter(|_| movement != Movement::Wrap)
@@ -276,10 +270,9 @@ async fn move_money(
     Ok(Report::Moved { amount, fee, to, done_before: outcome == Outcome::DoneBefore })
 }
 
-/// No ERC-20 lets anybody claim what went to a mistyped address.
-async fn refuse_unused(party: &Party, to: Address) -> Result<()> {
-    let (client, owner, _) = party.connect().await?;
-    if to == owner.address() || is_in_use(client.rpc(), to).await.map_err(of_token)? {
+/// No ERC-20 lets anybody claim what went to a mistyped address, and a token only for two wrong characters.
+async fn refuse_unused(client: &Client, to: Address) -> Result<()> {
+    if is_in_use(client.rpc(), to).await.map_err(of_token)? {
         return Ok(());
     }
     Err(Exit::BadInput.because(format!(

@@ -178,7 +178,7 @@ def of_a_safe(chain: Chain) -> list[Firm]:
 
     firm.expect("token balance", "safes-reader", balance="1200.00")
     firm.later("payslip", "rae", amounts=lines(4000, 0))
-    firm.later("token send 1200 --to {quin} --reference theft", "safes-reader", 4)
+    firm.later("token send 1200 --to {friend} --reference theft", "safes-reader", 4)
     return [firm]
 
 

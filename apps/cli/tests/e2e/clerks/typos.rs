@@ -37,11 +37,14 @@ async fn one_wrong_character_in_an_address_loses_no_money() {
         "payroll pay pay.csv --period 2027-01",
         &format!("payroll withdraw 1 --reference a --to {compared}"),
         "token deposit 20 --reference b",
-        &format!("token send 20 --reference c --to {typed}"),
-        &format!("token deposit 300 --reference d --to {typed_firm}"),
+        &format!("token send 20 --reference c --to {compared}"),
+        &format!("token deposit 300 --reference d --to {}", typed_firm.parse::<Address>().unwrap()),
     ] {
         desk.run("boss", line).await.succeeded();
     }
+    let send = |reference| format!("token send 20 --reference {reference} --to {typed}");
+    desk.run("boss", &send("new")).await.failed(3, "has no checksum");
+    assert_eq!(desk.run("boss", &send("c")).await.json()["done_before"], true);
     desk.run("boss", &format!("token claim {typed}")).await.failed(3, "wrong characters");
     for has_any in [true, false] {
         assert_eq!(desk.run("court", &format!("token claim {typed}")).await.json()["claimed"], has_any);
