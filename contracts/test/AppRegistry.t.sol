@@ -2,26 +2,37 @@
 pragma solidity ^0.8.28;
 
 import {AppRegistry} from "../src/AppRegistry.sol";
-import {Payroll} from "../src/apps/Payroll.sol";
-import {PayRuns} from "../src/apps/payroll/PayRuns.sol";
+import {Veil} from "../src/Veil.sol";
 import {Network} from "./support/Network.sol";
 import {vm} from "./support/Test.sol";
+
+contract Owned {
+    address public immutable owner;
+
+    error TooLarge();
+
+    constructor(address decryption, uint16 size) {
+        Veil.connect(decryption);
+        owner = Veil.creator();
+        require(size <= 10_000, TooLarge());
+    }
+}
 
 contract AppRegistryTest is Network {
     address private constant ANN = address(0xa);
 
-    function test_the_record_names_the_code_and_the_creator_who_is_the_employer() public {
+    function test_the_record_names_the_code_and_the_creator_whom_the_app_knows() public {
         vm.prank(ANN);
-        address firm = _create(address(decryption), 100, 0);
-        (address creator, bytes32 codeHash) = appRegistry.originOf(firm);
-        vm.assertTrue(creator == ANN && Payroll(firm).employer() == ANN);
-        vm.assertEq(codeHash, keccak256(type(Payroll).creationCode));
+        address app = _create(address(decryption), 100, 0);
+        (address creator, bytes32 codeHash) = appRegistry.originOf(app);
+        vm.assertTrue(creator == ANN && Owned(app).owner() == ANN);
+        vm.assertEq(codeHash, keccak256(type(Owned).creationCode));
     }
 
     function test_repeating_a_creation_gives_the_same_app() public {
-        address firm = _create(address(decryption), 100, 0);
-        vm.assertTrue(_create(address(decryption), 100, 0) == firm);
-        vm.assertTrue(_create(address(decryption), 100, "another") != firm);
+        address app = _create(address(decryption), 100, 0);
+        vm.assertTrue(_create(address(decryption), 100, 0) == app);
+        vm.assertTrue(_create(address(decryption), 100, "another") != app);
     }
 
     function test_nobody_can_take_the_address_of_anothers_app() public {
@@ -36,12 +47,12 @@ contract AppRegistryTest is Network {
     }
 
     function test_a_constructors_refusal_reaches_the_creator() public {
-        vm.expectPartialRevert(PayRuns.RatesAboveWholePay.selector);
+        vm.expectPartialRevert(Owned.TooLarge.selector);
         _create(address(decryption), 10_001, 0);
     }
 
-    function _create(address network, uint16 federal, bytes32 salt) private returns (address) {
-        bytes memory arguments = abi.encode(network, PayRuns.Rates(federal, 0, 0, 0), 2027);
-        return appRegistry.create(type(Payroll).creationCode, arguments, salt);
+    function _create(address network, uint16 size, bytes32 salt) private returns (address) {
+        bytes memory arguments = abi.encode(network, size);
+        return appRegistry.create(type(Owned).creationCode, arguments, salt);
     }
 }

@@ -76,11 +76,14 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
     Ok(())
 }
 
-/// `sample` holds the sample accounts' secrets, so it is only for pages that are served on loopback.
-pub fn routes(folder: Option<PathBuf>, network: Arc<Network>, sample: Option<Accounts>) -> Router {
-    let router = Router::new()
-        .route("/network.json", get(async move || Json(network)))
-        .route("/sample.json", get(async move || sample.map(Json).ok_or(StatusCode::NOT_FOUND)));
+/// `local` is a local network's folder. Its sample accounts' secrets are served too, so it is only for loopback.
+pub fn routes(folder: Option<PathBuf>, network: Arc<Network>, local: Option<PathBuf>) -> Router {
+    let router = Router::new().route("/network.json", get(async move || Json(network))).route(
+        "/sample.json",
+        get(async move || {
+            local.as_deref().and_then(Accounts::read_in).map(Json).ok_or(StatusCode::NOT_FOUND)
+        }),
+    );
     let router = match folder {
         Some(folder) => router.fallback_service(ServeDir::new(folder)),
         None => router.fallback_service(get(built_in)),

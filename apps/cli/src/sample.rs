@@ -14,7 +14,7 @@ use veilpay_chain::Watcher;
 use veilpay_client::Client;
 use veilpay_localnet::Localnet;
 use veilpay_node::{identity_file, whole_file};
-use veilpay_payroll::{self as old, Cents, Keys, Native, PayOptions, sheet::Layout};
+use veilpay_payroll::{Cents, Keys, Native, sheet::Layout};
 use veilpay_payroll_client::{Backing, Employer, Founding, Job, PayPeriod, Payday, abi::Rates};
 use veilpay_protocol::{Address, Identity};
 use veilpay_token::{Reference, TestDollars, Token};
@@ -118,22 +118,6 @@ impl Sample {
             )
             .await?;
         Ok(())
-    }
-
-    /// The same three steps, in a firm of the first release.
-    pub async fn play_first_release(&self, net: &Localnet) -> Result<Address> {
-        let Rates { federal, state, social, retirement } = RATES;
-        let rates = old::contract::Rates { federal, state, social, retirement };
-        let employer =
-            old::Employer::deploy(&self.client, net.watcher(), self.employer_key.clone(), rates, YEAR)
-                .await?;
-        let hires = Layout::default().hires(&self.write_hires()?)?.rows;
-        tokio::try_join!(employer.hire(&hires, |_| ()), employer.fund(DEPOSIT, "sample"))?;
-        let options = PayOptions { period: Some(PERIOD.into()), ..PayOptions::default() };
-        let plan =
-            employer.plan_pay(1, &Layout::default().bonuses(&self.write_bonuses()?)?.rows, &options).await?;
-        employer.pay_as_planned(&plan, |_| ()).await?;
-        Ok(employer.firm().address())
     }
 
     /// Records the firm as complete, so that later starts offer it again.

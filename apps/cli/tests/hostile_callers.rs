@@ -21,7 +21,6 @@ use veilpay_chain::Tag;
 use veilpay_client::Error as ClientError;
 use veilpay_localnet::{NodeId, Options};
 use veilpay_node::{NodeConfig, http};
-use veilpay_payroll::Error;
 use veilpay_protocol::{Handle, Identity, MAX_REQUEST_HANDLES, Operation, Request, SignedRequest};
 
 use support::{
@@ -129,26 +128,32 @@ async fn requests_that_wait_for_screening_are_charged_to_their_caller_and_keep_o
     assert_eq!(call.send().await.unwrap().status(), 200);
 }
 
-/// A firm whose treasury was last granted long enough ago that the client must ask where.
+/// A firm whose payslips were granted long enough ago that the client must ask where.
 async fn paid_firm(net: &TestNet) -> TestFirm {
     let mut firm = TestFirm::found(net).await;
     firm.pay_and_check(1).await;
     let head = async || net.rpc().header(Tag::Latest).await.unwrap().number;
     let paid_at = head().await;
     eventually("the pay is old", async || (head().await > paid_at + 20).then_some(())).await;
-    firm.employer.treasury().await.unwrap();
+    search_for_a_net_pay(&firm).await.unwrap();
     firm
 }
 
+/// It is one amount of a list, which the client has to find.
+async fn search_for_a_net_pay(firm: &TestFirm) -> Result<(), ClientError> {
+    let person = &firm.people[0];
+    firm.client.decrypt(&person.identity, &[person.net_pay().await]).await.map(drop)
+}
+
 /// The read may be late, but the ledger allows it.
-async fn assert_treasury_is_not_denied(firm: &TestFirm) {
-    if let Ok(read) = tokio::time::timeout(Duration::from_secs(15), firm.employer.treasury()).await {
-        assert!(!matches!(read, Err(Error::Client(ClientError::Denied))), "{read:?}");
+async fn assert_pay_is_not_denied(firm: &TestFirm) {
+    if let Ok(read) = tokio::time::timeout(Duration::from_secs(15), search_for_a_net_pay(firm)).await {
+        assert!(!matches!(read, Err(ClientError::Denied)), "{read:?}");
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_employer_is_not_denied_its_treasury_while_a_stranger_looks_up_handles() {
+async fn a_worker_is_not_denied_its_pay_while_a_stranger_looks_up_handles() {
     let net = one_gateway().await;
     let firm = paid_firm(&net).await;
 
@@ -169,15 +174,15 @@ async fn an_employer_is_not_denied_its_treasury_while_a_stranger_looks_up_handle
         .await;
 
     for _ in 0..5 {
-        assert_treasury_is_not_denied(&firm).await;
+        assert_pay_is_not_denied(&firm).await;
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_employer_is_not_denied_its_treasury_while_its_gateway_cannot_reach_the_operators() {
+async fn a_worker_is_not_denied_its_pay_while_its_gateway_cannot_reach_the_operators() {
     let net = one_gateway().await;
     let firm = paid_firm(&net).await;
 
     (0..net.network().operators.len()).for_each(|index| net.pause(NodeId::operator(index)).unwrap());
-    assert_treasury_is_not_denied(&firm).await;
+    assert_pay_is_not_denied(&firm).await;
 }

@@ -12,7 +12,7 @@ sol!(
 pub use Contract::{Claim, Cover, Entry, Officers, Period, Rates, Run, Worker};
 
 pub(crate) mod first_release {
-    alloy_sol_types::sol!(Payroll, "../../contracts/artifacts/Payroll.abi.json");
+    alloy_sol_types::sol!(Payroll, "../../contracts/released/b170554/Payroll.abi.json");
 }
 
 pub(crate) mod network {

@@ -100,39 +100,9 @@ impl<H: Host> Stage<H> {
         })
     }
 
-    /// Whether a move will take along any change of the terms or the treasury that was final before this was read.
-    pub fn is_open(&self) -> bool {
-        matches!(self, Self::Unmoved | Self::Copying(_))
-    }
-
-    /// Fails if new rates, or one new salary, would not fit a limit that the move has ended in the old firm and keeps for
-    /// the new one. `net_rate` is what the rates leave, in basis points.
-    pub async fn check_ended_limits(
-        &self,
-        net_rate: Option<u16>,
-        salary: Option<(Address, Cents)>,
-    ) -> Result<(), Error> {
-        let Self::Copying(successor) = self else { return Ok(()) };
-        let Some(old) = successor.firm().old_firm().await? else { return Ok(()) };
-        let net_rate = net_rate.unwrap_or(old.rates().await?.net());
-        let mut ended = old.leavers(old.0.host.actor()).await?;
-        ended.retain(|it| it.limit.is_none() && salary.is_none_or(|(worker, _)| worker == it.account));
-        let kept = successor.terms(&Vec::from_iter(ended.iter().map(|it| it.account))).await?;
-        let reasons = ended.iter().zip(kept).filter_map(|(it, (_, limit))| {
-            let (limit, net) = (limit?, net_of(salary.map_or(it.salary, |(_, new)| new), net_rate));
-            (limit > net).then(|| {
-                format!(
-                    "{} keeps a limit of {limit} for after the move, and the salary would leave only {net}",
-                    it.account
-                )
-            })
-        });
-        let reasons = Vec::from_iter(reasons);
-        if reasons.is_empty() { Ok(()) } else { Err(Error::LimitsAbovePay(reasons)) }
-    }
-
-    /// [`is_open`](Self::is_open) for a dismissal. The mark cannot see one, and later it looks like the move's own, so it is made in the
-    /// new firm too. If that lacks the worker, the move has yet to compare the staff.
+    /// Says whether the move takes along a dismissal that was final before this was read. The mark cannot see one, and
+    /// later it looks like the move's own, so it is made in the new firm too. If that lacks the worker, the move has yet
+    /// to compare the staff.
     pub async fn carry_dismissal(&self, worker: Address) -> Result<bool, Error> {
         if let Self::Copying(successor) = self {
             match successor.apply(&Job::Dismiss(vec![worker]), |_| ()).await {
@@ -140,7 +110,7 @@ impl<H: Host> Stage<H> {
                 Err(error) => return Err(error),
             }
         }
-        Ok(self.is_open())
+        Ok(matches!(self, Self::Unmoved | Self::Copying(_)))
     }
 }
 
@@ -181,8 +151,8 @@ impl<'a, H: Host, P: Predecessor> Move<'a, H, P> {
             return if summary.firstDay == first_day { Ok(()) } else { Err(Error::MovedWithOtherDay) };
         }
 
-        // A network without the code that can finish a move refuses this, before anybody's credit is stopped.
-        successor.firm().view(Contract::duesCall {}).await?;
+        // Before anybody's credit is stopped.
+        self.old.0.host.check_version().await?;
 
         report("Copying the staff and their terms");
         // Read first, so that no limit is ended that was not copied.

@@ -31,7 +31,7 @@ use veilpay_token::{Error as TokenError, Relayer};
 
 use crate::{
     Error,
-    firm::COPY_LIMB,
+    first_release::COPY_LIMB,
     outcome::{refusing_for_good, within},
     relayed::{self, Employee},
     sheet::Row,

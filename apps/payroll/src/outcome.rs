@@ -2,13 +2,32 @@
 
 use std::time::Duration;
 
+use serde::Serialize;
 use tokio::time::{Instant, sleep};
-use veilpay_chain::{SendError, Sender};
+use veilpay_chain::SendError;
 use veilpay_client::Error as ClientError;
 
-use crate::{Error, When};
+use crate::Error;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+/// Whether a call did something, or found that an earlier one had.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum When {
+    /// This call did it.
+    Now,
+    /// An earlier call did.
+    Before,
+}
+
+/// How many of a file's workers were hired or paid by this call, and how many had been before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[allow(missing_docs)]
+pub struct Outcome {
+    pub now: usize,
+    pub before: usize,
+}
 
 /// Waits for transactions. One that is neither final nor refused in time may still land.
 pub(crate) async fn within<T>(
@@ -42,34 +61,5 @@ where
             _ => {}
         }
         sleep(RETRY_PAUSE).await;
-    }
-}
-
-/// Makes a change, unless the final state shows it as done. That gives `None`.
-///
-/// The contract refuses a repeat in any case. This is for telling that refusal from the others.
-pub(crate) async fn unless_done<T, F: Future<Output = Result<bool, Error>>>(
-    sender: &Sender,
-    timeout: Duration,
-    is_done: impl Fn() -> F,
-    change: impl Future<Output = Result<T, Error>>,
-) -> Result<Option<T>, Error> {
-    within(timeout, sender.wait_for_earlier()).await?;
-    if is_done().await? {
-        return Ok(None);
-    }
-    match change.await {
-        // Another process may have been making the same change.
-        Err(refusal @ (Error::Refused(_) | Error::OverLimit { .. })) => {
-            within(timeout, sender.wait_for_earlier()).await?;
-            if is_done().await? { Ok(None) } else { Err(refusal) }
-        }
-        changed => changed.map(Some),
-    }
-}
-
-impl When {
-    pub(crate) fn of<T>(changed: Option<T>) -> Self {
-        changed.map_or(Self::Before, |_| Self::Now)
     }
 }

@@ -2,7 +2,11 @@
 
 use proptest::prelude::*;
 use serde_json::{Value, json};
-use veilpay_payroll::{FingerprintKey, Micros, Payslip, Split, Totals, sheet};
+use veilpay_payroll::{
+    Micros,
+    first_release::{FingerprintKey, Payslip, Split, Totals},
+    sheet,
+};
 
 fn vectors() -> Value {
     serde_json::from_str(include_str!("../../../vectors/payroll.json")).unwrap()

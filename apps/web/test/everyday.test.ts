@@ -16,8 +16,8 @@ import { expect, test } from 'vitest'
 import type { Person } from '../../../sdk/test/support/localnet.ts'
 import { payrollAbi } from '../src/payroll/abi.ts'
 import { card, installWallet, PHONE, press, see, tableOf } from './support/browser.ts'
-import { payroll, payrollOn } from './support/firms.ts'
-import { veilpay } from './support/office.ts'
+import { oldPayrollOn, payroll } from './support/firms.ts'
+import { oldVeilpay } from './support/office.ts'
 import { browser, net, startForFile } from './support/stage.ts'
 
 const ada = () => net.sample.workers[0] as Person
@@ -53,7 +53,7 @@ test('a mistyped address and a lost connection are called that', async () => {
 
 test('a printed or saved payslip has its period, year and bonus, and nothing about credit', async () => {
   const page = await signIn('worker', ada(), PHONE)
-  await veilpay(`advance 80 --payroll ${net.sample.payroll}`, {
+  await oldVeilpay(`advance 80 --payroll ${net.sample.payroll}`, {
     key: ada().key,
     address: addressOf(ada()),
   })
@@ -61,7 +61,7 @@ test('a printed or saved payslip has its period, year and bonus, and nothing abo
   await see(page, 'You owe $80.00')
 
   const pay = (run: number, period: string, bonus: string) =>
-    payrollOn(
+    oldPayrollOn(
       `Bonuses\nWallet;Bonus\n${addressOf(ada())};${bonus}`,
       `pay --run ${run} --period ${period}`,
     )

@@ -9,6 +9,7 @@ import type { Page } from 'playwright-core'
 import { type Address, numberToHex } from 'viem'
 import { privateKeyToAddress } from 'viem/accounts'
 import { afterAll, beforeAll, expect, test } from 'vitest'
+import { asReleased } from '../../../sdk/test/support/first-release.ts'
 import { inRepository, type Person } from '../../../sdk/test/support/localnet.ts'
 import { card, installWallet, press, see } from './support/browser.ts'
 import { browser, net, startForFile } from './support/stage.ts'
@@ -68,10 +69,11 @@ beforeAll(async () => {
   writeFileSync(join(dir, 'hire.csv'), `address,salary,limit\n${addressOf(paid)},4000,1000`)
   writeFileSync(join(dir, 'pay.csv'), `address,bonus\n${addressOf(paid)},1`)
   const terms = '--year 2027 --federal 22 --state 5 --social 6.2 --retirement 4'
-  firm = (await veilpay(boss, `payroll create --first-release ${terms}`)).payroll
-  await veilpay(boss, 'payroll fund 100000')
-  await veilpay(boss, 'payroll hire hire.csv')
-  await veilpay(boss, 'payroll pay pay.csv --run 1 --period 2027-01')
+  writeFileSync(join(dir, 'boss.key'), boss.key, { mode: 0o600 })
+  const before = (line: string) => asReleased(dir, `payroll ${line} --key boss.key`)
+  firm = (await before(`create ${terms}`)).payroll
+  for (const line of ['fund 100000', 'hire hire.csv', 'pay pay.csv --run 1 --period 2027-01'])
+    await before(`${line} --payroll ${firm}`)
   await veilpay(boss, `payroll grant-auditor ${addressOf(auditor)} --run 1`)
   await veilpay(auditor, 'payroll totals --run 1')
 })

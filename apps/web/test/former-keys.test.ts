@@ -7,7 +7,15 @@ import { type Address, concat, type Hex, keccak256, slice, toHex, zeroHash } fro
 import { privateKeyToAddress } from 'viem/accounts'
 import { expect, test } from 'vitest'
 import { type Clerk, foundFirm } from './support/clerk.ts'
-import { firmAbi, giveGas, type Somebody, signIn, somebody, veilpay } from './support/office.ts'
+import {
+  firmAbi,
+  giveGas,
+  oldVeilpay,
+  type Somebody,
+  signIn,
+  somebody,
+  veilpay,
+} from './support/office.ts'
 import { openSecret, unseal, viewOf } from './support/secrets.ts'
 import { net, startForFile } from './support/stage.ts'
 
@@ -153,11 +161,8 @@ test('a proposal holds no secret, and an approver who has left reads no later no
 
 test('nobody can test a guess of the treasury that a firm moved with', async () => {
   const rates = '--federal 20 --state 5 --social 6 --retirement 4'
-  const { payroll: old } = await veilpay(
-    `payroll create --first-release --year 2027 ${rates}`,
-    heir,
-  )
-  await veilpay(`payroll fund 700 --payroll ${old}`, heir)
+  const { payroll: old } = await oldVeilpay(`payroll create --year 2027 ${rates}`, heir)
+  await oldVeilpay(`payroll fund 700 --payroll ${old}`, heir)
   const { payroll } = await veilpay(
     `payroll move --paid-until 2026-12-31 --yes --payroll ${old}`,
     heir,

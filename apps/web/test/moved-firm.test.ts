@@ -11,6 +11,7 @@ import {
   deposit,
   enter,
   giveGas,
+  oldVeilpay,
   openOffice,
   pageOf,
   type Somebody,
@@ -54,13 +55,14 @@ test('a move on the page carries a deficit, and a deposit from before it is not 
   writeFileSync(join(net.dir, 'staff.csv'), `address,salary\n${ann.address},5000`)
   writeFileSync(join(net.dir, 'pay.csv'), `address,bonus\n${ann.address},100`)
   const rates = '--federal 20 --state 5 --social 10 --retirement 5'
-  firm = (await veilpay(`payroll create --first-release --year 2027 ${rates}`, boss)).payroll
-  await run('payroll fund 10000 --reference first')
-  await run('payroll hire staff.csv')
-  await run('payroll pay pay.csv --run 1 --period 2027-12')
+  firm = (await oldVeilpay(`payroll create --year 2027 ${rates}`, boss)).payroll
+  const before = (line: string) => oldVeilpay(`payroll ${line} --payroll ${firm}`, boss)
+  await before('fund 10000 --reference first')
+  await before('hire staff.csv')
+  await before('pay pay.csv --run 1 --period 2027-12')
   await run('payroll year 2028')
-  await run(`payroll rates ${rates.replace('retirement 5', 'retirement 6')}`)
-  await run('payroll pay pay.csv --run 2 --period 2028-01 --again --yes')
+  await before(`rates ${rates.replace('retirement 5', 'retirement 6')}`)
+  await before('pay pay.csv --run 2 --period 2028-01')
 
   const old = await visit(boss)
   await old.getByLabel("The firm's name").fill('Crumb & Co')

@@ -10,6 +10,7 @@ import {
   enter,
   expectOffice,
   giveGas,
+  oldVeilpay,
   outcomeOf,
   pageOf,
   pay,
@@ -32,15 +33,13 @@ test('an old firm moves once its debts are repaid, gets a token, and reports the
   writeFileSync(join(net.dir, 'staff.csv'), staff.join('\n'))
   writeFileSync(join(net.dir, 'pay.csv'), bonuses.join('\n'))
   const rates = '--federal 20 --state 5 --social 10 --retirement 5'
-  const { payroll: old } = await veilpay(
-    `payroll create --first-release --year 2027 ${rates}`,
-    boss,
-  )
+  const { payroll: old } = await oldVeilpay(`payroll create --year 2027 ${rates}`, boss)
   const inOld = (line: string, who = boss) => veilpay(`${line} --payroll ${old}`, who)
-  await inOld('payroll fund 100000')
-  await inOld('payroll hire staff.csv')
-  await inOld('payroll pay pay.csv --run 1 --period 2027-01')
-  await inOld('advance 300', ann)
+  const before = (line: string, who = boss) => oldVeilpay(`${line} --payroll ${old}`, who)
+  await before('payroll fund 100000')
+  await before('payroll hire staff.csv')
+  await before('payroll pay pay.csv --run 1 --period 2027-01')
+  await before('advance 300', ann)
 
   const { page, prompts } = await pageOf(boss)
   const questions: string[] = []
@@ -56,7 +55,7 @@ test('an old firm moves once its debts are repaid, gets a token, and reports the
   expect(await act(page, MOVE, 'Move')).toContain('1 of the staff owe')
   expect(questions).toEqual([expect.stringContaining('periods end on 2027-01-31')])
   await expect(inOld('advance 1', ann)).rejects.toThrow('nothing can be drawn')
-  await inOld('payroll pay pay.csv --run 2 --period 2027-02 --again')
+  await inOld('payroll pay pay.csv --run 2 --period 2027-02')
 
   await paidUntil('2027-02-28')
   await press(card(page, MOVE), 'Move')

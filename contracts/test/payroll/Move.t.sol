@@ -1,8 +1,6 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {Payroll} from "../../src/apps/Payroll.sol";
-import {Staff} from "../../src/apps/payroll/Staff.sol";
 import {Approvals} from "../../src/payroll/Approvals.sol";
 import {Bindings} from "../../src/payroll/Bindings.sol";
 import {Firm, Module} from "../../src/payroll/Firm.sol";
@@ -12,19 +10,20 @@ import {Payments} from "../../src/payroll/Payments.sol";
 import {State} from "../../src/payroll/State.sol";
 import {Treasury} from "../../src/payroll/Treasury.sol";
 import {Rates} from "../../src/payroll/Types.sol";
+import {OldFirm, oldFirmsCode} from "../support/FirstRelease.sol";
 import {vm} from "../support/Test.sol";
 import {Office} from "./Office.sol";
 
 /// @dev Moving a firm of the first release, and a later release of this one.
 /// forge-config: default.isolate = true
 contract FirmMoveTest is Office {
-    Payroll private old;
+    OldFirm private old;
 
     function setUp() public override {
         super.setUp();
-        bytes memory code = _artifact("Payroll");
+        bytes memory code = oldFirmsCode();
         vm.prank(BOSS);
-        old = Payroll(appRegistry.create(code, abi.encode(decryption, Rates(0, 0, 0, 0), 2028), 0));
+        old = OldFirm(appRegistry.create(code, abi.encode(decryption, Rates(0, 0, 0, 0), 2028), 0));
         _hireInOld(uint160(ANN), 1);
         _found(address(old));
         _hire(ANN, SALARY, LIMIT);
@@ -132,7 +131,7 @@ contract FirmMoveTest is Office {
     }
 
     function _hireInOld(uint160 first, uint160 count) private {
-        Staff.Hire[] memory hires = new Staff.Hire[](count);
+        OldFirm.Hire[] memory hires = new OldFirm.Hire[](count);
         for (uint160 i; i < count; ++i) {
             hires[i].worker = address(first + i);
         }

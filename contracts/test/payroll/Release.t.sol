@@ -2,8 +2,6 @@
 pragma solidity ^0.8.28;
 
 import {eint} from "../../src/Veil.sol";
-import {Payroll} from "../../src/apps/Payroll.sol";
-import {Staff} from "../../src/apps/payroll/Staff.sol";
 import {AccessList} from "../../src/executor/AccessList.sol";
 import {Collecting} from "../../src/payroll/Collecting.sol";
 import {Firm} from "../../src/payroll/Firm.sol";
@@ -13,6 +11,7 @@ import {Idempotency} from "../../src/payroll/Idempotency.sol";
 import {Rates, Worker} from "../../src/payroll/Types.sol";
 import {Staffing} from "../../src/payroll/Staffing.sol";
 import {Token} from "../../src/token/Token.sol";
+import {OldFirm, oldFirmsCode} from "../support/FirstRelease.sol";
 import {vm} from "../support/Test.sol";
 import {Tokens} from "../support/Tokens.sol";
 import {BackedOffice} from "./BackedOffice.sol";
@@ -163,17 +162,17 @@ contract FirmReleaseTest is BackedOffice {
     }
 
     function test_aFirmThatEarlierCodeMovedDoubtsAllOldPayOnceItsPredecessorHires() public {
-        bytes memory code = super._artifact("Payroll");
+        bytes memory code = oldFirmsCode();
         vm.prank(BOSS);
-        Payroll old =
-            Payroll(appRegistry.create(code, abi.encode(decryption, Rates(0, 0, 0, 0), 2027), 0));
+        OldFirm old =
+            OldFirm(appRegistry.create(code, abi.encode(decryption, Rates(0, 0, 0, 0), 2027), 0));
         backing = "";
         _found(address(old));
         _do(abi.encodeCall(Founding.finishMove, (NEW_YEAR)));
         _releaseThisCode();
         vm.assertEq(firm.predecessorUnaccountedFrom(), type(uint64).max);
 
-        Staff.Hire[] memory hires = new Staff.Hire[](1);
+        OldFirm.Hire[] memory hires = new OldFirm.Hire[](1);
         hires[0].worker = ANN;
         vm.startPrank(BOSS);
         old.hire(0, 0, hires);

@@ -41,10 +41,6 @@ pub struct UpArgs {
     /// Create a sample firm with one pay run done, whose accounts the pages offer
     #[arg(long)]
     sample: bool,
-    // Off by default, for the reason that `veilpay payroll create` gives.
-    /// Give the sample firm the contract of the first release
-    #[arg(long, hide = true, requires = "sample")]
-    first_release: bool,
     // Off by default. Gain: the network ends with the command. Not measured. Why off: the commands that
     // follow `up` need a network that outlives it. Turn on: under a service manager, or in a container. No
     // journal entry covers the flag; journal/local-network.md explains the default.

@@ -55,11 +55,7 @@ async fn serve(args: &UpArgs, net: &Localnet, output: Output) -> Result<()> {
         // Without one its work is best effort, which is slower only while others crowd it out.
         _ = Quotas::new(net.rpc().clone(), net.network()).request(token).await;
     }
-    let sample = if args.sample {
-        Some(sample_firm(net, args.first_release, output).await?)
-    } else {
-        Accounts::read(net)
-    };
+    let sample = if args.sample { Some(sample_firm(net, output).await?) } else { Accounts::read(net) };
     let server = Server::bind(net.plan().free_address()?).await?;
     let summary = Summary {
         pages: format!("http://{}", server.address()),
@@ -73,20 +69,20 @@ async fn serve(args: &UpArgs, net: &Localnet, output: Output) -> Result<()> {
     args.folder.publish(&summary)?;
     output.result(&summary)?;
     server
-        .run(pages::routes(args.pages.clone(), net.network().clone(), sample), CancellationToken::new())
+        .run(
+            pages::routes(args.pages.clone(), net.network().clone(), Some(net.plan().dir().into())),
+            CancellationToken::new(),
+        )
         .await;
     Ok(())
 }
 
-async fn sample_firm(net: &Localnet, is_of_first_release: bool, output: Output) -> Result<Accounts> {
+async fn sample_firm(net: &Localnet, output: Output) -> Result<Accounts> {
     if let Some(accounts) = Accounts::read(net) {
         return Ok(accounts);
     }
     output.progress("Creating a sample firm, and paying its workers once");
     let sample = Sample::gather(net, SAMPLE_WORKERS).await?;
-    if is_of_first_release {
-        return sample.publish(sample.play_first_release(net).await?);
-    }
     let employer = sample.found(net).await?;
     sample.hire(&employer).await?;
     sample.pay(&employer).await?;

@@ -1,11 +1,14 @@
 //! Deposits, and what concerns the whole firm: its rates, name, sponsor and tax year.
 
 use anyhow::Result;
-use veilpay_payroll::{Cents, When, contract::Rates};
-use veilpay_payroll_client::{Job, abi::Contract};
+use veilpay_payroll::{Cents, When};
+use veilpay_payroll_client::{
+    Job,
+    abi::{Contract, Rates},
+};
 use veilpay_protocol::Address;
 
-use super::{founding::new_rates, office::Office, results::Done};
+use super::{office::Office, results::Done};
 use crate::exit::Exit;
 
 impl Office<'_> {
@@ -26,8 +29,7 @@ impl Office<'_> {
     }
 
     pub async fn set_rates(&self, rates: Rates) -> Result<()> {
-        self.change(&Job::call(Contract::setRatesCall { next: new_rates(&rates) }), "The rates are changed.")
-            .await
+        self.change(&Job::call(Contract::setRatesCall { next: rates }), "The rates are changed.").await
     }
 
     pub async fn rename(&self, name: &str) -> Result<()> {

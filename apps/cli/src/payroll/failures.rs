@@ -54,27 +54,17 @@ fn exit_of(error: &Error) -> Exit {
     match error {
         Error::Sheet(_) | Error::Amount(_) | Error::Period(_) | Error::NoPayroll(_) => Exit::BadInput,
         Error::NoPayslip(_) | Error::EmptyRun | Error::NotDisclosed | Error::NoDebt(_) => Exit::Refused,
-        Error::RunOfAnotherFile(_) | Error::RunSuperseded { .. } | Error::FileOfRun { .. } => Exit::BadInput,
-        Error::RunOfAnotherPeriod(_) | Error::RunTooFarAhead { .. } | Error::NoRest => Exit::BadInput,
-        Error::PaidSince { .. } | Error::PaidForPeriod { .. } | Error::PaidInAbandonedRun { .. } => {
+        Error::RunOfAnotherFile(_) | Error::RunOfAnotherPeriod(_) | Error::RunSuperseded { .. } => {
             Exit::BadInput
         }
-        Error::RunOfRest(_) | Error::PeriodUnnamed | Error::PeriodBeforeChange { .. } => Exit::BadInput,
-        Error::RestUnpaid { .. } | Error::UnknownFile(_) | Error::OtherTerms(_) | Error::Dismissed(_) => {
-            Exit::BadInput
-        }
-        Error::RunUnfinished { .. } | Error::RunAbandoned(_) | Error::RestOfEither { .. } => Exit::BadInput,
-        Error::DoneLongAgo { .. } | Error::LimitAbovePay(_) | Error::RestInDoubt { .. } => Exit::BadInput,
-        Error::NotEmployed(_) | Error::StillOwes(_) => Exit::Refused,
-        Error::Rejected(_) | Error::LimitNotCovered { .. } => Exit::Refused,
+        Error::RunUnfinished { .. } | Error::RunAbandoned(_) => Exit::BadInput,
+        Error::PeriodUnnamed | Error::PeriodPaid(_) | Error::NothingToRepay => Exit::BadInput,
         Error::Stopped(error) => exit_of(error),
         Error::Unknown(_) => Exit::Unknown,
         Error::Firm(error) => exit_of_firm(error),
-        Error::NoKey(_) => Exit::Refused,
+        Error::NoKey(_) | Error::NotEmployed(_) => Exit::Refused,
         Error::Refused(revert) if revert.data.is_empty() => Exit::Delayed,
-        Error::NotEmployer { .. } | Error::NoCredit(_) | Error::OverLimit { .. } | Error::Refused(_) => {
-            Exit::Refused
-        }
+        Error::NotEmployer { .. } | Error::NoCredit(_) | Error::Refused(_) => Exit::Refused,
         // A read that failed says nothing of what was asked for, whatever its words.
         Error::Ledger(_) => Exit::Down,
         Error::NoRelayer => Exit::Delayed,
@@ -95,7 +85,7 @@ fn exit_of(error: &Error) -> Exit {
 
 pub fn needs_move() -> anyhow::Error {
     Exit::BadInput
-        .because("a firm of the first release cannot do that. `veilpay payroll move` moves it to a new one")
+        .because("a firm of the first release can only be read, settled and moved. `veilpay payroll move` moves it to a new one")
 }
 
 pub fn of_token(error: TokenError) -> anyhow::Error {

@@ -2,19 +2,48 @@
 
 use anyhow::Result;
 use veilpay_client::Client;
-use veilpay_payroll::contract::Rates;
-use veilpay_payroll_client::{Backing, Employer, Error, Firm, Founding, Host, abi};
+use veilpay_payroll::first_release;
+use veilpay_payroll_client::{Backing, Employer, Error, Firm, Founding, Host, abi::Rates};
 use veilpay_protocol::Address;
 use veilpay_token::Token;
 
 use super::{
-    command::PayeeArgs, failures::of_token, party::Party, results::HOW_TO_REPEAT, statements::Summary,
+    command::{Command, PayeeArgs},
+    failures::of_token,
+    party::Party,
+    results::HOW_TO_REPEAT,
+    statements::Summary,
 };
 use crate::{exit::Exit, output::Output};
 
-pub async fn create(
+pub async fn run(command: &Command, output: Output) -> Result<()> {
+    let Command::Create { year, name, token, books_only, rates, payees, spare, reference, party } = command else {
+        unreachable!("every other command names its firm")
+    };
+    let (rates, reference, client) = (rates.check()?, &reference.reference, party.client().await?);
+    let is_chosen = token.is_some() || payees.names_any();
+    // A command from before the upgrade must not create a second firm when it is repeated.
+    let Rates { federal, state, social, retirement } = rates;
+    let terms = (first_release::contract::Rates { federal, state, social, retirement }, *year);
+    if !is_chosen
+        && let Some(old) =
+            first_release::Firm::made_before_upgrade(client, party.identity()?.address(), terms, reference)
+                .await?
+    {
+        output.progress(format!("The first release created this firm. {HOW_TO_REPEAT}"));
+        return output.result(&party.old_firm(old).await?.summary().await?);
+    }
+    let token = token.or(client.network().token.filter(|_| !books_only));
+    if token.is_none() && payees.names_any() {
+        return Err(Exit::BadInput.because("this network names no token, so a payee needs --token"));
+    }
+    let backing = token.map(|it| (it, payees));
+    party.conclude(create(party, (rates, *year, reference), name, *spare, backing, is_chosen, output).await)
+}
+
+async fn create(
     party: &Party,
-    veilpay_payroll::Founding { rates, year, reference }: veilpay_payroll::Founding<'_>,
+    (rates, year, reference): (Rates, u16, &str),
     name: &str,
     spare: Option<Address>,
     backing: Option<(Address, &PayeeArgs)>,
@@ -34,7 +63,7 @@ pub async fn create(
         Token::open(host.client(), token).await.map_err(of_token)?;
     }
     let mut founding = Founding {
-        rates: new_rates(&rates),
+        rates,
         year,
         reader: host.reader(),
         predecessor: None,
@@ -71,10 +100,6 @@ pub async fn create(
     output.result(&Summary::of(employer.firm()).await?)?;
     introduce(host.client(), employer.firm().address(), output).await;
     Ok(())
-}
-
-pub fn new_rates(&Rates { federal, state, social, retirement }: &Rates) -> abi::Rates {
-    abi::Rates { federal, state, social, retirement }
 }
 
 /// Shows a new firm's quota, and how to name the firm. It exists whether or not its quota can be read.

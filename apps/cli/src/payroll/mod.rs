@@ -25,7 +25,7 @@ pub mod wallets;
 pub mod worker;
 
 use anyhow::Result;
-use veilpay_payroll::{Founding, Native};
+use veilpay_payroll::Native;
 use veilpay_payroll_client::Firm;
 
 use self::{
@@ -36,62 +36,16 @@ use self::{
 use crate::{exit::Exit, output::Output};
 
 pub async fn run(command: Command, output: Output) -> Result<()> {
-    if let Command::Create {
-        year,
-        name,
-        first_release: false,
-        token,
-        books_only,
-        rates,
-        payees,
-        spare,
-        reference,
-        party,
-    } = &command
-    {
-        let founding = Founding { rates: rates.check()?, year: *year, reference: &reference.reference };
-        // A command from before the upgrade must not create a second firm when it is repeated.
-        let is_chosen = token.is_some() || payees.names_any();
-        if is_chosen
-            || founding
-                .made_by_first_release(party.client().await?, party.identity()?.address())
-                .await?
-                .is_none()
-        {
-            let token = token.or(party.client().await?.network().token.filter(|_| !books_only));
-            if token.is_none() && payees.names_any() {
-                return Err(Exit::BadInput.because("this network names no token, so a payee needs --token"));
-            }
-            return party.conclude(
-                founding::create(
-                    party,
-                    founding,
-                    name,
-                    *spare,
-                    token.map(|it| (it, payees)),
-                    is_chosen,
-                    output,
-                )
-                .await,
-            );
-        }
-    }
-    let Some(at) = command.at() else { return first_release::run(command, output).await };
+    let Some(at) = command.at() else { return founding::run(&command, output).await };
     command.check_files()?;
     outsiders::refuse_public_reader(&command, at)?;
     match at.firm().await? {
         Some(firm) => at.party.conclude(run_at(firm, &command, at, output).await),
-        None => first_release::run(command, output).await,
+        None => first_release::run(&command, at, output).await,
     }
 }
 
 async fn run_at(firm: Firm<Native>, command: &Command, at: &party::AtFirm, output: Output) -> Result<()> {
-    if let Some(flag) = command.flag_of_first_release() {
-        return Err(Exit::BadInput.because(format!(
-            "nothing was sent: {flag} is only for a firm of the first release, so leave it out. This firm pays each \
-             worker once for a day. Giving a period again pays its rest, and --off-cycle pays beside it"
-        )));
-    }
     if command.only_checks() {
         at.party.host().await?.forbid_changes();
     }
@@ -115,8 +69,8 @@ async fn run_at(firm: Firm<Native>, command: &Command, at: &party::AtFirm, outpu
         Command::Hire { file, rehire, review, quota, .. } => {
             office().await?.hire(file, *rehire, review, quota).await
         }
-        Command::Pay { file, period, off_cycle, run, hold, old, review, quota, .. } => {
-            let period = periods::to_pay(&firm, period.as_deref(), off_cycle, *run, old.rest_of).await?;
+        Command::Pay { file, period, off_cycle, run, hold, review, quota, .. } => {
+            let period = periods::to_pay(&firm, period.as_deref(), off_cycle, *run).await?;
             office()
                 .await?
                 .pay(file, (period, off_cycle.off_cycle.as_deref()), run.unwrap_or(0), *hold, review, quota)
@@ -194,17 +148,6 @@ impl Command {
                 review.dry_run
             }
             _ => false,
-        }
-    }
-
-    fn flag_of_first_release(&self) -> Option<&'static str> {
-        match self {
-            Self::Hire { batch, .. } | Self::Pay { batch, .. } if batch.batch.is_some() => Some("--batch"),
-            Self::Pay { old, .. } => old.unfit_for_new_firm(),
-            Self::Change(Change::Year { despite_run, .. }) if !despite_run.is_empty() => {
-                Some("--despite-run")
-            }
-            _ => None,
         }
     }
 

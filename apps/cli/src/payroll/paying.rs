@@ -82,7 +82,7 @@ impl Office<'_> {
         let is_paid = self.employer.release_file(&payday, &sent).await.map_err(unreleased)?;
         let verb = if is_paid { "Paid" } else { "Due, and not yet paid:" };
         let now = sent.payments;
-        self.output.result(&Counted { verb, outcome: Outcome { now, before: size - now, left_out: 0 } })?;
+        self.output.result(&Counted { verb, outcome: Outcome { now, before: size - now } })?;
         if !is_paid {
             self.output.progress(
                 "`veilpay payroll register` lists them, `reverse` takes one back, and `release` pays them.",

@@ -190,23 +190,20 @@ pub async fn to_pay(
     typed: Option<&str>,
     OffCycleArg { off_cycle }: &OffCycleArg,
     run: Option<u32>,
-    rest_of: Option<u32>,
 ) -> Result<PayPeriod> {
     let refuse = |reason: String| Exit::BadInput.because(format!("nothing was sent: {reason}"));
     let off_cycle = off_cycle.as_deref().and_then(|it| it.parse().ok());
     let dates =
         typed.map(str::parse::<Period>).transpose().map_err(|error| refuse(format!("the period {error}")))?;
-    let mut runs = if run.or(rest_of).is_some() { firm.runs().await? } else { Vec::new() };
-    if rest_of.is_none() {
-        runs.retain(|(_, run)| run.label != 0);
-        // A firm that has moved numbers its runs by itself, and may have given this number again since.
-        let is_meant =
-            |it: &Run| dates.is_some_and(|dates| PayPeriod { dates, off_cycle }.is_same(&PayPeriod::of(it)));
-        if runs.iter().any(|(_, it)| Some(it.label) == run && is_meant(it)) {
-            runs.retain(|(_, it)| is_meant(it));
-        }
+    let mut runs = if run.is_some() { firm.runs().await? } else { Vec::new() };
+    runs.retain(|(_, run)| run.label != 0);
+    // A firm that has moved numbers its runs by itself, and may have given this number again since.
+    let is_meant =
+        |it: &Run| dates.is_some_and(|dates| PayPeriod { dates, off_cycle }.is_same(&PayPeriod::of(it)));
+    if runs.iter().any(|(_, it)| Some(it.label) == run && is_meant(it)) {
+        runs.retain(|(_, it)| is_meant(it));
     }
-    let begun = rest_of.or(run).map(|label| period_labelled(&runs, label)).transpose()?.flatten();
+    let begun = run.map(|label| period_labelled(&runs, label)).transpose()?.flatten();
     match (dates.map(|dates| PayPeriod { dates, off_cycle }), begun) {
         (Some(period), None) => match run {
             Some(run) if firm.had_run_before_move(run).await? && is_after_move(firm, period).await? => {

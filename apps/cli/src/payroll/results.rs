@@ -94,17 +94,10 @@ pub struct Counted {
 
 impl fmt::Display for Counted {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Outcome { now, before, left_out } = self.outcome;
-        write!(f, "{} {now} of the file's {} workers.", self.verb, now + before + left_out)?;
+        let Outcome { now, before } = self.outcome;
+        write!(f, "{} {now} of the file's {} workers.", self.verb, now + before)?;
         if before > 0 {
-            let which = if left_out == 0 { "The other" } else { "Another" };
-            write!(f, " {which} {before} were done before, as the file says.")?;
-        }
-        if left_out > 0 {
-            write!(
-                f,
-                " The other {left_out} were left out, since an earlier run paid them for this period."
-            )?;
+            write!(f, " The other {before} were done before, as the file says.")?;
         }
         Ok(())
     }

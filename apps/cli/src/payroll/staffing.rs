@@ -44,8 +44,7 @@ impl Office<'_> {
         }
         let sent = self.apply(&job).await?;
         let Some(now) = sent.map(|sent| sent.hires) else { return Ok(()) };
-        self.output
-            .result(&Counted { verb: "Hired", outcome: Outcome { now, before: size - now, left_out: 0 } })
+        self.output.result(&Counted { verb: "Hired", outcome: Outcome { now, before: size - now } })
     }
 
     pub async fn set_terms(&self, file: &FileArgs, review: &ReviewArgs) -> Result<()> {

@@ -231,7 +231,7 @@ pub async fn advance(mut args: AdvanceArgs, output: Output) -> Result<()> {
     let (firm, at) = (args.who.firm().await?, &args.who.at);
     match firm {
         Some(firm) => at.party.conclude(draw(&firm, &args, output).await),
-        None => first_release::worker::advance(at, args.amount, &args.reference.reference, output).await,
+        None => first_release::worker::advance(at, args.amount, output).await,
     }
 }
 

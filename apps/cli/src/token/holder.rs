@@ -106,7 +106,12 @@ impl AtToken {
         let firm = match Firm::open(host.clone(), address).await {
             Err(FirmError::NotAFirm(_)) => {
                 // One of the first release has no token, and anything else is a slip.
-                veilpay_payroll::Firm::open(host.client(), &watch(host.client()).await?, address).await?;
+                veilpay_payroll::first_release::Firm::open(
+                    host.client(),
+                    &watch(host.client()).await?,
+                    address,
+                )
+                .await?;
                 return Ok(None);
             }
             firm => firm?,

@@ -1,11 +1,9 @@
 //! The same payday on another EVM node, with nothing changed but the configuration.
 
 use serde_json::{Value, json};
-use veilpay_chain::{Rpc, Sender, Watcher};
+use veilpay_chain::Rpc;
 use veilpay_localnet::{Ledger, Options, Ports, ProcessGroup};
-use veilpay_node::identity_file;
-use veilpay_payroll::contract::{self, Rates};
-use veilpay_protocol::{Address, B256, Network};
+use veilpay_protocol::Network;
 
 use crate::{
     employer::Office,
@@ -45,11 +43,9 @@ async fn payday_passes_with_anvil_as_the_ledger() {
 async fn a_firm_of_sixty_needs_no_option_under_ethereums_cap_on_a_transactions_gas() {
     on_anvil(Options::small(), &["--hardfork", "osaka", "--enable-tx-gas-limit"], async |net| {
         let office = Office::on(net).await;
-        let rows: String = (1..=60).map(|n| format!("{},4200,100,1\n", Address::with_last_byte(n))).collect();
-        office.write("all.csv", format!("address,salary,limit,bonus\n{rows}"));
+        office.hire_many(60).await;
         let taxman = office.party("taxman");
         for command in [
-            "hire all.csv",
             "pay all.csv --run 1 --period 2027-01",
             &format!("grant-tax {taxman} all.csv"),
             &format!("revoke {taxman}"),
@@ -75,27 +71,16 @@ async fn code_that_a_ledger_put_at_the_right_address_is_refused() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_true_refusal_stays_one_on_anvil_and_in_a_firm_that_is_not_final_yet() {
+async fn a_true_refusal_stays_one_on_anvil() {
     on_anvil(Options::small(), &[], async |net| {
-        let mut office = Office::on(net).await;
+        let office = Office::on(net).await;
         let (ann, taxman) = (office.party("ann"), office.party("taxman"));
         office.write("staff.csv", format!("address,salary,limit\n{ann},2000,800\n"));
         office.run("boss", "payroll hire staff.csv").await.succeeded();
-        office.run("ann", "advance 900").await.failed(4, "that can still be drawn");
-        office.run("taxman", "advance 1").await.failed(4, "does not work for this firm");
-        office.run("boss", &format!("payroll dismiss {taxman}")).await.failed(4, "does not work");
-
-        let boss = identity_file::read(&office.dir.path().join("boss")).unwrap();
-        let rates = Rates { federal: 0, state: 0, social: 0, retirement: 0 };
-        let (firm, creation) =
-            contract::deploy(&office.net.network().contracts, boss.address(), rates, 2027, B256::ZERO);
-        let sender = Sender::new(&Watcher::start(office.net.rpc().clone()).await.unwrap(), boss.into());
-        sender.send(creation).await.unwrap().included().await.unwrap();
-        office.payroll = firm.to_string();
-        office
-            .run("boss", &format!("payroll grant-tax {taxman} staff.csv"))
-            .await
-            .failed(4, "not paid in 2027");
+        office.run("ann", "advance 900").await.failed(4, "can still be drawn");
+        office.run("taxman", "advance 1").await.failed(4, "this firm");
+        office.run("boss", &format!("payroll dismiss {taxman}")).await.failed(4, "this firm");
+        office.run("boss", "payroll year 2030").await.failed(4, "the contract refused");
     })
     .await;
 }

@@ -9,13 +9,13 @@ use veilpay_cipher::{MAX_BOUND, testing::ReaderWork};
 use veilpay_client::Client;
 use veilpay_localnet::{NodeId, Options};
 use veilpay_node::http;
-use veilpay_payroll::{Payslips, contract::Payroll};
+use veilpay_payroll_client::{Host, Opening};
 use veilpay_protocol::gateway::{DECRYPT_PATH, DecryptCall};
-use veilpay_protocol::{Handle, Operation, RequestId, abi::Decryption};
+use veilpay_protocol::{Operation, RequestId, abi::Decryption};
 
 use crate::support::{
     calculator::Calculator,
-    firm::TestFirm,
+    firm::{TestFirm, host},
     network::{PATIENCE, TestNet, eventually},
 };
 
@@ -43,12 +43,16 @@ async fn a_payslip_costs_no_gas_and_both_ways_get_past_two_bad_gateways() {
     let net = TestNet::start(Options { gateways: 3, ..Options::small() }).await;
     let mut firm = TestFirm::found(&net).await;
     firm.pay_and_check(1).await;
-    assert_eq!(transactions_by_gateway(&net).await, [0, 0, 0]);
+    // The funding's proof was a public request, which goes on the ledger.
+    let before = transactions_by_gateway(&net).await;
+    assert_eq!(before.iter().sum::<u64>(), 1);
+    for person in &firm.people {
+        person.payslip().await.unwrap();
+    }
+    assert_eq!(transactions_by_gateway(&net).await, before);
 
     let worker = &firm.people[0].identity;
-    let record = Payroll::workerOfCall { account: worker.address() };
-    let record = net.rpc().call(firm.employer.firm().address(), &record, Tag::Latest).await.unwrap();
-    let (salary, cents) = ([Handle(record.salary)], i128::from(firm.people[0].salary.0));
+    let (salary, cents) = ([firm.salary_of(worker.address()).await], i128::from(firm.people[0].salary.0));
 
     let line = format!(r#"{{"id":"{}","stage":"not_final","block":1,"answers":[]}}"#, RequestId::ZERO) + "\n";
     let acknowledgement =
@@ -76,16 +80,15 @@ async fn a_payslip_is_searched_for_as_far_as_its_bounds_allow() {
     let mut firm = TestFirm::found(&net).await;
     firm.pay_and_check(1).await;
     let thread = Arc::new(rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap());
-    let (client, payroll) =
-        (firm.client.clone().verifying_on(thread.clone()), firm.employer.firm().address());
+    let client = firm.client.clone().verifying_on(thread.clone());
     let reach = || thread.install(ReaderWork::take).reach;
 
     for person in &firm.people {
-        let payslips = Payslips::at(&client, payroll, person.identity.clone()).await.unwrap();
-        let handles = payslips.find(None).await.unwrap().payslip.handles();
+        let handles = person.handles().await;
         client.decrypt(&person.identity, &handles).expecting(MAX_BOUND).timeout(PATIENCE).await.unwrap();
         let whole_bounds = reach();
-        payslips.with_timeout(PATIENCE).open(None, |_, _| ()).await.unwrap();
+        let (reader, list) = (person.identity.address(), Vec::from_iter(handles.iter().map(|it| it.0)));
+        host(&client, &person.identity).open(reader, &list, Opening::Values).await.unwrap();
         assert!(whole_bounds > 0);
         assert_eq!(reach(), whole_bounds);
     }
@@ -141,9 +144,7 @@ async fn whoever_has_seen_a_direct_request_cannot_put_it_on_record() {
     let net = TestNet::start(Options::small()).await;
     let firm = TestFirm::found(&net).await;
     let worker = &firm.people[0].identity;
-    let record = Payroll::workerOfCall { account: worker.address() };
-    let record = net.rpc().call(firm.employer.firm().address(), &record, Tag::Latest).await.unwrap();
-    let seen = firm.client.decrypt(worker, &[Handle(record.salary)]).request().clone();
+    let seen = firm.client.decrypt(worker, &[firm.salary_of(worker.address()).await]).request().clone();
 
     let gateway = Sender::new(net.watcher(), net.identity(NodeId::gateway(0)).clone().into());
     let submit = Decryption::submitCall { requests: vec![seen.to_abi()] };

@@ -13,7 +13,6 @@ use tokio::time::timeout;
 use veilpay_chain::{Rpc, RpcError, Scope, Tag};
 use veilpay_localnet::{NodeId, Options};
 use veilpay_node::{NodeConfig, Peer, network_file};
-use veilpay_payroll::Payslips;
 use veilpay_protocol::{B256, Class, Network, Operation, abi::Decryption::Read, stream::Want};
 
 use crate::{
@@ -35,9 +34,8 @@ async fn a_key_node_takes_no_verdict_from_another_block_than_it_named() {
     let net = TestNet::start(Options::small()).await;
     let mut firm = TestFirm::found(&net).await;
     firm.pay_and_check(1).await;
-    let (worker, payroll) = (firm.people[0].identity.clone(), firm.employer.firm().address());
-    let payslips = Payslips::at(&firm.client, payroll, worker.clone()).await.unwrap();
-    let handles = payslips.find(None).await.unwrap().payslip.handles();
+    let worker = firm.people[0].identity.clone();
+    let handles = firm.people[0].handles().await;
     let request = firm.client.decrypt(&worker, &handles);
 
     let (is_replaced, checks) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicUsize::new(0)));
@@ -73,8 +71,7 @@ async fn a_key_node_takes_no_verdict_from_another_block_than_it_named() {
     settled.await.unwrap();
 
     let worker = firm.people[1].identity.clone();
-    let payslips = Payslips::at(&firm.client, payroll, worker.clone()).await.unwrap();
-    let handles = payslips.find(None).await.unwrap().payslip.handles();
+    let handles = firm.people[1].handles().await;
     is_late.store(true, SeqCst);
     let want = Want::direct(firm.client.decrypt(&worker, &handles).request().clone(), 0);
     outcome(&key_node, Class::Covered, want).await.unwrap();

@@ -8,11 +8,8 @@ use veilpay_chain::{Tag, deploy};
 use veilpay_client::Client;
 use veilpay_localnet::{Localnet, Options};
 use veilpay_node::identity_file;
-use veilpay_payroll::{
-    Cents,
-    contract::Payroll,
-    sheet::{Row, Terms},
-};
+use veilpay_payroll::sheet::Layout;
+use veilpay_payroll_client::Job;
 use veilpay_protocol::{Network, abi::Executor};
 
 use crate::support::{
@@ -102,14 +99,12 @@ async fn nothing_is_encrypted_or_decrypted_for_a_contract_that_poses_as_a_payrol
     let victim = identity_file::read_or_create(&dir.join("victim.key")).unwrap().address();
     net.fund(&[victim]).await.unwrap();
     fs::write(dir.join("staff.csv"), format!("address,salary,bonus\n{victim},5000,0\n")).unwrap();
-    let terms = Terms { salary: Cents(500_000), limit: None };
-    let row = Row { line: 2, worker: victim, value: terms };
-    firm.employer.hire(&[row], |_| ()).await.unwrap();
+    let rows = Layout::default().newcomers(format!("address,salary\n{victim},5000").as_bytes()).unwrap().rows;
+    firm.employer.apply(&Job::Hire { rows, takes_back: false }, |_| ()).await.unwrap();
 
-    let genuine = firm.employer.firm().address();
-    let record = net.rpc().call(genuine, &Payroll::workerOfCall { account: victim }, Tag::Latest).await;
+    let (genuine, salary) = (firm.address(), firm.salary_of(victim).await);
     let impostors = [
-        create(&net, "FakePayroll", (victim, record.unwrap().salary).abi_encode_params()).await,
+        create(&net, "FakePayroll", (victim, salary.0).abi_encode_params()).await,
         planted_copy(&net, genuine).await,
     ];
     let who = format!("--key victim.key --network {}", net.network_file().display());

@@ -6,8 +6,7 @@ use std::{
     time::Duration,
 };
 
-use alloy_primitives::{B256, Log};
-use alloy_sol_types::SolEvent;
+use alloy_primitives::B256;
 use futures::future::join_all;
 use serde_json::{Value, json};
 use veilpay_chain::{Tag, Tx};
@@ -15,8 +14,7 @@ use veilpay_cipher::{Combiner, SealingKey, Subject};
 use veilpay_localnet::{Localnet, NodeId, Options, Role};
 use veilpay_node::Peer;
 use veilpay_protocol::{
-    Class, Fold, Handle, PermanentGrant, Request, SignedRequest,
-    abi::Executor::GrantedForever,
+    Class, Fold, Handle, Request, SignedRequest,
     stream::{Refused, Want},
     wire::Answer,
 };
@@ -49,12 +47,7 @@ async fn key_nodes_answer_directly_for_new_and_old_permanent_grants_and_for_no_r
     firm.pay_and_check(1).await;
     assert_eq!(calculator.read(&revocable).await, [5]);
 
-    let topics = json!([GrantedForever::SIGNATURE_HASH, worker.address().into_word()]);
-    let filter =
-        json!([{ "address": net.network().contracts.executor, "topics": topics, "fromBlock": "0x0" }]);
-    let logs: Vec<Log> = net.rpc().request("eth_getLogs", filter).await.unwrap();
-    let payslip =
-        PermanentGrant::from(GrantedForever::decode_log_data(&logs.last().unwrap().data).unwrap()).handles;
+    let payslip = firm.people[0].handles().await;
     let (gross, key) = (payslip[0], SealingKey::generate(&mut rand::thread_rng()));
     let sign = |handles: Vec<Handle>| {
         let request = Request::new(worker.address(), handles, key.public_key().into(), u64::MAX);

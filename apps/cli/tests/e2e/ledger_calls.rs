@@ -44,13 +44,13 @@ fn searches_a_range(method: &str, params: &Value) -> bool {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_payslip_costs_the_ledger_a_few_small_calls_and_a_pay_searches_no_blocks() {
-    let office = Office::open().await;
+    let office = Office::of_first_release(Office::network().await).await;
     let ann = office.party("ann");
     office.net.fund(&[ann]).await.unwrap();
     office.write("staff.csv", format!("address,salary,limit,bonus\n{ann},1000,100,\n"));
-    office.run("boss", "payroll hire staff.csv").await.succeeded();
+    office.as_released("boss", "payroll hire staff.csv").await;
     office.write("staff.csv", format!("address,bonus\n{ann},\n"));
-    office.run("boss", "payroll pay staff.csv --run 1 --period 2027-01").await.succeeded();
+    office.as_released("boss", "payroll pay staff.csv --run 1 --period 2027-01").await;
     let calls = record_calls(&office).await;
     let take = || std::mem::take(&mut *calls.lock().unwrap());
     let open_payslip = async |run: u32| {
@@ -65,11 +65,10 @@ async fn a_payslip_costs_the_ledger_a_few_small_calls_and_a_pay_searches_no_bloc
 
     open_payslip(1).await;
     // An advance changes the balance by which the payment is recognized.
-    office.run("ann", "advance 50").await.succeeded();
+    office.as_released("ann", "advance 50").await;
     open_payslip(1).await;
 
-    office.run("boss", &format!("payroll salary {ann} 2000")).await.succeeded();
-    run_on(&office, "counted.toml", "boss", "payroll pay staff.csv --run 2 --period 2027-02 --again")
+    run_on(&office, "counted.toml", "boss", "payroll pay staff.csv --run 2 --period 2027-02")
         .await
         .succeeded();
     assert!(!take().iter().any(|(method, params)| searches_a_range(method, params)));
@@ -78,13 +77,13 @@ async fn a_payslip_costs_the_ledger_a_few_small_calls_and_a_pay_searches_no_bloc
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_payment_of_another_fork_is_not_taken_for_the_latest() {
-    let office = Office::open().await;
+    let office = Office::of_first_release(Office::network().await).await;
     let ann = office.party("ann");
     office.write("staff.csv", format!("address,salary,bonus\n{ann},1000,\n"));
-    office.run("boss", "payroll hire staff.csv").await.succeeded();
-    office.run("boss", "payroll pay staff.csv --run 1 --period 2027-01").await.succeeded();
+    office.as_released("boss", "payroll hire staff.csv").await;
+    office.as_released("boss", "payroll pay staff.csv --run 1 --period 2027-01").await;
     let between = office.net.rpc().header(veilpay_chain::Tag::Latest).await.unwrap().number;
-    office.run("boss", "payroll pay staff.csv --run 2 --period 2027-02 --again").await.succeeded();
+    office.as_released("boss", "payroll pay staff.csv --run 2 --period 2027-02").await;
     // Whoever asks for logs by height is shown the earlier payment.
     route(&office, "forked.toml", move |method, params| match method {
         "eth_getLogs" if params[0]["blockHash"].is_null() => {

@@ -3,14 +3,16 @@
 use std::time::Duration;
 
 use alloy_primitives::{Bytes, hex};
+use alloy_sol_types::SolEvent;
 use futures::future::join_all;
 use tokio::time::sleep;
-use veilpay_chain::{Pending, SendError, Sender, Tag};
+use veilpay_chain::{Pending, SendError, Sender, Tag, Tx};
 use veilpay_client::{Attested, Error};
-use veilpay_localnet::Localnet;
-use veilpay_payroll::{
-    Cents,
-    contract::{self, AMOUNT_LIMBS, Payroll},
+use veilpay_localnet::{Localnet, Options};
+use veilpay_payroll::Cents;
+use veilpay_payroll_client::{
+    abi::{Contract, Credit::AdvanceRequest},
+    bindings,
 };
 use veilpay_protocol::{Handle, Identity};
 
@@ -19,6 +21,9 @@ use crate::support::{
     network::{PATIENCE, TestNet, full_size},
     search::{self, Search},
 };
+
+/// With no estimate, a call that will be refused is sent too.
+const GAS: u64 = 2_000_000;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn payday_equals_a_plaintext_run_and_no_amount_appears_in_the_clear() {
@@ -42,6 +47,13 @@ async fn payday_equals_a_plaintext_run_and_no_amount_appears_in_the_clear() {
     assert_eq!(secrets.first_file(net.plan().dir()), None);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn an_advance_is_settled_with_the_signatures_of_twenty_seven_key_nodes() {
+    let net = TestNet::start(Options { key_nodes: 27, key_threshold: 27, ..Options::small() }).await;
+    let firm = TestFirm::found(&net).await;
+    firm.people[0].worker.advance(Cents(10_000), "").await.unwrap();
+}
+
 /// Two runs, with outsiders prying and advances drawn between them.
 pub async fn play(net: &Localnet) -> TestFirm {
     let mut firm = TestFirm::found(net).await;
@@ -60,28 +72,27 @@ pub async fn play(net: &Localnet) -> TestFirm {
 
 async fn only_its_worker_opens_a_payslip(firm: &TestFirm) {
     let (owner, colleague) = (&firm.people[3], &firm.people[0]);
-    let record = Payroll::workerOfCall { account: owner.identity.address() };
-    let record = firm.client.rpc().call(firm.employer.firm().address(), &record, Tag::Latest).await.unwrap();
     // One amount of a payslip's list. The client has to find that list for itself.
-    let balance = [Handle(record.balance)];
+    let (net, paid_at) = ([owner.net_pay().await], owner.worker.record().await.unwrap().paidAt.to::<u64>());
+    let gross = [Handle(firm.employer.firm().run(1).await.unwrap().books[0])];
     for outsider in [&*colleague.identity, &Identity::generate(&mut rand::thread_rng())] {
-        assert!(matches!(firm.client.decrypt(outsider, &balance).await, Err(Error::Denied)));
-        let totals = firm.employer.firm().totals(outsider, None).await;
-        assert!(matches!(totals, Err(veilpay_payroll::Error::Client(Error::Denied))));
+        for secret in [net, gross] {
+            assert!(matches!(firm.client.decrypt(outsider, &secret).await, Err(Error::Denied)));
+        }
     }
-    assert!(matches!(firm.client.decrypt_public(&balance).await, Err(Error::Denied)));
-    firm.client.decrypt(&owner.identity, &balance).timeout(PATIENCE).await.unwrap();
+    assert!(matches!(firm.client.decrypt_public(&net).await, Err(Error::Denied)));
+    firm.client.decrypt(&owner.identity, &net).timeout(PATIENCE).await.unwrap();
 
     // Once the grant is no longer among the latest blocks, the operators say where to look.
-    while firm.client.rpc().header(Tag::Latest).await.unwrap().number <= record.paidAt + 16 {
+    while firm.client.rpc().header(Tag::Latest).await.unwrap().number <= paid_at + 16 {
         sleep(Duration::from_millis(100)).await;
     }
-    firm.client.decrypt(&owner.identity, &balance).timeout(PATIENCE).await.unwrap();
+    firm.client.decrypt(&owner.identity, &net).timeout(PATIENCE).await.unwrap();
 }
 
 async fn an_advance_within_the_limit_settles(person: &Person) -> Cents {
-    let advance = person.worker.advance(LIMIT, "", |_| ()).await.unwrap();
-    assert_eq!((advance.drawn, advance.headroom), (LIMIT.into(), Cents(0).into()));
+    assert!(person.worker.advance(LIMIT, "").await.unwrap());
+    assert_eq!(person.worker.headroom().await.unwrap(), Cents(0).into());
     LIMIT
 }
 
@@ -105,7 +116,7 @@ async fn only_one_of_two_racing_advances_does(net: &Localnet, firm: &TestFirm, p
     }
     settlements[0].finalized().await.unwrap();
     let Err(SendError::Reverted(second)) = settlements[1].finalized().await else { panic!("both settled") };
-    assert!(second.is::<Payroll::StaleHeadroom>(), "{second}");
+    assert!(second.is::<Contract::StaleHeadroom>(), "{second}");
     assert_eq!(person.worker.headroom().await.unwrap(), Cents(100).into());
     Cents(draws[0])
 }
@@ -119,34 +130,33 @@ struct Cheat<'a> {
 impl<'a> Cheat<'a> {
     async fn new(net: &Localnet, firm: &'a TestFirm, person: &Person) -> Self {
         // An honest draw of nothing proves that the limit is covered.
-        person.worker.advance(Cents(0), "", |_| ()).await.unwrap();
+        person.worker.advance(Cents(0), "").await.unwrap();
         Self { firm, sender: Sender::new(net.watcher(), person.identity.clone()) }
     }
 
     async fn request(&self, draw: u64, remainder: u64) -> (Handle, Attested) {
-        let (client, payroll) = (&self.firm.client, self.firm.employer.firm().address());
-        let account = self.sender.address();
+        let (client, payroll, account) = (&self.firm.client, self.firm.address(), self.sender.address());
         let encrypt = async |cents| -> Bytes {
-            client.encrypt(cents, AMOUNT_LIMBS, payroll, account).await.unwrap().bytes
+            client.encrypt(cents, 4, payroll, bindings::worker(account)).await.unwrap().bytes
         };
-        let credit =
-            client.rpc().call(payroll, &Payroll::creditOfCall { account }, Tag::Latest).await.unwrap();
-        let request = contract::request_advance(
-            payroll,
-            rand::random::<[u8; 32]>().into(),
-            &credit,
-            encrypt(draw).await,
-            encrypt(remainder).await,
-        );
+        let credit = self.firm.employer.firm().view(Contract::creditOfCall { account }).await.unwrap();
+        let request = AdvanceRequest {
+            account,
+            idempotencyKey: rand::random::<[u8; 32]>().into(),
+            creditVersion: credit.creditVersion,
+            headroom: credit.headroom,
+            draw: encrypt(draw).await,
+            remainder: encrypt(remainder).await,
+        };
+        let request = Tx::call(payroll, &Contract::requestAdvanceCall { request }).gas(GAS).known_widths();
         let receipt = self.sender.send(request).await.unwrap().included().await.unwrap();
-        let event = contract::events::<Payroll::AdvanceRequested>(payroll, &receipt.logs).next().unwrap();
-        let check = Handle(event.check);
+        let mut events = receipt.logs.iter().filter_map(|it| Contract::AdvanceRequested::decode_log(it).ok());
+        let check = Handle(events.next().unwrap().check);
         (check, client.decrypt_public(&[check]).timeout(PATIENCE).await.unwrap())
     }
 
     async fn settle(&self, check: Handle, attested: &Attested) -> Pending {
-        let payroll = self.firm.employer.firm().address();
-        let settlement = contract::settle_advance(payroll, check, attested.signatures[0].clone());
-        self.sender.send(settlement).await.unwrap()
+        let call = Contract::settleAdvanceCall { check: check.0, signatures: attested.signatures[0].clone() };
+        self.sender.send(Tx::call(self.firm.address(), &call).gas(GAS)).await.unwrap()
     }
 }

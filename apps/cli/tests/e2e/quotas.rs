@@ -27,7 +27,8 @@ async fn a_firm_pays_rightly_with_no_quota_and_then_out_of_its_employers() {
     let mut firm = TestFirm::found(&net).await;
     firm.pay_and_check(1).await;
 
-    let (executor, sponsor) = (net.network().contracts.executor, firm.employer.firm().employer());
+    let (executor, sponsor) =
+        (net.network().contracts.executor, firm.employer.firm().summary().await.unwrap().officers.employer);
     let grant = Executor::setQuotaCall { sponsor, capacityMs: QUOTA_MS, refillMsPerSecond: 0 };
     let registrar = Sender::new(net.watcher(), registrar);
     registrar.send(Tx::call(executor, &grant)).await.unwrap().finalized().await.unwrap();

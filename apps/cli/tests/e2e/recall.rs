@@ -3,8 +3,6 @@
 use veilpay_chain::Tag;
 use veilpay_localnet::{NodeId, Options};
 use veilpay_node::http;
-use veilpay_payroll::Payslips;
-use veilpay_protocol::Handle;
 
 use crate::support::{
     firm::TestFirm,
@@ -17,8 +15,7 @@ async fn a_payslip_from_before_a_gateways_first_blocks_is_still_served_as_one() 
     let mut firm = TestFirm::found(&net).await;
     firm.pay_and_check(1).await;
     let (worker, gateway) = (firm.people[0].identity.clone(), NodeId::gateway(0));
-    let payslips = Payslips::at(&firm.client, firm.employer.firm().address(), worker.clone()).await.unwrap();
-    let net_pay = [Handle(payslips.find(None).await.unwrap().payslip.amounts.net)];
+    let net_pay = [firm.people[0].net_pay().await];
     let finalized = async || net.rpc().header(Tag::Finalized).await.unwrap().number;
     let paid_by = finalized().await;
     net.kill(gateway);

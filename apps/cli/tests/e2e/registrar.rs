@@ -9,6 +9,7 @@ use veilpay_localnet::{NodeId, Options, Pad, PadMode, Registrar};
 use veilpay_node::{http, identity_file};
 use veilpay_protocol::{Address, BatchId, Operation, Tier, abi::Executor};
 
+use crate::first_release::as_released;
 use crate::{
     anvil::on_anvil,
     support::{
@@ -88,7 +89,7 @@ async fn a_registrar_is_ready_only_while_its_ledger_makes_blocks() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_employer_who_is_short_of_quota_is_warned_and_everyone_is_paid() {
+async fn a_firm_gets_a_quota_once_and_it_covers_what_it_can_of_a_run_and_of_what_that_builds_on() {
     let net = TestNet::start(Options { registrar: Registrar::OnRequest, ..Options::small() }).await;
     let dir = net.plan().dir();
     let (boss, ann, ben) = (keygen(dir, "boss").await, keygen(dir, "ann").await, keygen(dir, "ben").await);
@@ -96,7 +97,8 @@ async fn an_employer_who_is_short_of_quota_is_warned_and_everyone_is_paid() {
     fs::write(dir.join("staff.csv"), format!("address,salary,bonus\n{ann},1000,200\n{ben},2000,0\n"))
         .unwrap();
 
-    let create = "payroll create --first-release --year 2030 --federal 20 --state 5 --social 1 --retirement 4 --key boss.key --json";
+    let create =
+        "payroll create --year 2030 --federal 20 --state 5 --social 1 --retirement 4 --key boss.key --json";
     let payroll = run(dir, create).await.json()["payroll"].as_str().unwrap().to_owned();
     let granted = quota_of(dir, &payroll).await;
     assert!(granted["sponsor"].as_str().unwrap().eq_ignore_ascii_case(&boss), "{granted}");
@@ -112,23 +114,13 @@ async fn an_employer_who_is_short_of_quota_is_warned_and_everyone_is_paid() {
     // Without a quorum nothing is recorded, so the hiring is still owed for when the pay builds on it.
     let away = [NodeId::operator(0), NodeId::operator(1)];
     away.iter().for_each(|&operator| net.pause(operator).unwrap());
-    let as_boss = format!("--payroll {payroll} --key boss.key");
-    let hired = run(dir, &format!("payroll hire staff.csv --yes {as_boss}")).await;
-    assert!(hired.stderr.starts_with("warning: This takes 0.1 core-seconds."), "{hired:?}");
-    assert!(hired.stderr.contains("has no quota") && hired.succeeded().starts_with("Hired 2"));
-
+    // Only the first release's program hires and pays without opening anything.
+    let before =
+        async |line: &str| as_released(dir, &format!("{line} --key boss.key --network network.toml")).await;
+    let old = before(create.split(" --key").next().unwrap()).await["payroll"].as_str().unwrap().to_owned();
+    before(&format!("payroll hire staff.csv --payroll {old}")).await;
     set("--capacity 0.4 --refill 0").await;
-    let pay = format!("payroll pay staff.csv --run 1 --period 2027-01 --yes {as_boss} --json");
-    let forecast = run(dir, &format!("{pay} --check-quota")).await.json();
-    assert_eq!(
-        (&forecast["shortfall"]["cost_ms"], &forecast["shortfall"]["fits_in_s"]),
-        (&json!(560), &json!(null))
-    );
-    fs::write(dir.join("staff.csv"), format!("address,bonus\n{ann},200\n{ben},0\n")).unwrap();
-    let paid = run(dir, &pay).await;
-    assert!(paid.stderr.contains("Waiting will not make it fit"), "{paid:?}");
-    assert!(paid.stderr.contains("no amount was checked"), "{paid:?}");
-    assert_eq!(paid.json()["now"], 2, "checking paid nobody");
+    before(&format!("payroll pay staff.csv --run 1 --payroll {old}")).await;
     assert_eq!(
         quota_of(dir, &payroll).await["available_ms"],
         400 - 280 - 50,
@@ -137,19 +129,17 @@ async fn an_employer_who_is_short_of_quota_is_warned_and_everyone_is_paid() {
 
     run(dir, &format!("quota request {payroll}")).await.succeeded();
     assert_eq!(quota_of(dir, &boss).await["available_ms"], 70, "asking again fills no bucket");
-    let again = run(dir, &pay).await;
-    assert_eq!((again.code, again.stderr.as_str()), (0, ""), "nobody is left to pay, so there is no warning");
 
     away.iter().for_each(|&operator| net.resume(operator).unwrap());
     for (worker, net_pay) in [("ann", "840.00"), ("ben", "1400.00")] {
-        let payslip =
-            run(dir, &format!("payslip --payroll {payroll} --key {worker}.key --json")).await.json();
+        let payslip = run(dir, &format!("payslip --payroll {old} --key {worker}.key --json")).await.json();
         assert_eq!(payslip["amounts"]["net"], net_pay);
     }
 
+    let hire = format!("payroll hire staff.csv --ignore bonus --payroll {payroll} --key boss.key --check-quota");
+    assert_ne!(run(dir, &hire).await.succeeded(), "The quota covers this.\n");
     run(dir, &format!("quota prices --add 1 --mul 2 --input 3 {AS_REGISTRAR}")).await.succeeded();
-    let next = format!("payroll pay staff.csv --run 2 --period 2027-02 --again {as_boss} --check-quota");
-    assert_eq!(run(dir, &next).await.succeeded(), "The quota covers this.\n", "two payments now cost 68 ms");
+    assert_eq!(run(dir, &hire).await.succeeded(), "The quota covers this.\n");
 }
 
 #[tokio::test(flavor = "multi_thread")]

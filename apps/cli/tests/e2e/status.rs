@@ -233,7 +233,7 @@ async fn nodes_that_lose_their_ledger_stop_being_ready_and_go_on_serving_what_th
         .await;
     }
     assert_eq!(veilpay(net.plan().dir(), "status --network network.toml").await.code, 6);
-    assert_eq!(firm.people[0].worker.payslip(None).await.unwrap().run, 1);
+    assert_eq!(firm.people[0].payslip().await.unwrap().year, 2030);
 
     is_cut.store(false, SeqCst);
     eventually("the network works again", async || {
@@ -451,11 +451,11 @@ async fn key_nodes_that_are_over_32_blocks_behind_push_nothing_until_they_have_c
     // Twice the limit, so that the key nodes have long heard of it.
     eventually("the ledger is far ahead", async || (head().await > stuck_at + 64).then_some(())).await;
     // It rests on a permanent grant that they know of, so they need no new block to answer it.
-    let mut payslip = Box::pin(firm.people[0].worker.payslip(None));
+    let mut payslip = Box::pin(firm.people[0].payslip());
     assert!(timeout(A_WHILE / 5, &mut payslip).await.is_err(), "the read ended");
 
     is_failing.store(false, SeqCst);
-    assert_eq!(payslip.await.unwrap().run, 1);
+    assert_eq!(payslip.await.unwrap().year, 2030);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -9,7 +9,6 @@ use alloy_primitives::hex;
 use serde_json::json;
 use veilpay_localnet::{NodeId, Options};
 use veilpay_node::{NodeConfig, Peer};
-use veilpay_payroll::Payslips;
 use veilpay_protocol::stream::{Refused, Want};
 use veilpay_protocol::{Class, Identity};
 
@@ -25,8 +24,7 @@ async fn a_grant_that_only_a_twin_of_the_final_block_holds_releases_nothing() {
     let mut firm = TestFirm::found(&net).await;
     firm.pay_and_check(1).await;
     let (worker, stranger) = (firm.people[0].identity.clone(), Identity::from_secret(&[7; 32]).unwrap());
-    let payslips = Payslips::at(&firm.client, firm.employer.firm().address(), worker.clone()).await.unwrap();
-    let handles = payslips.find(None).await.unwrap().payslip.handles();
+    let handles = firm.people[0].handles().await;
 
     // In the twin, the stranger has been granted all that the worker has.
     let ([granted, asking], from_twins) =
@@ -63,9 +61,7 @@ async fn a_key_node_that_has_restarted_on_anvil_gets_both_verdicts_on_an_old_gra
         let mut firm = TestFirm::found(&net).await;
         firm.pay_and_check(1).await;
         let worker = firm.people[0].identity.clone();
-        let payslips =
-            Payslips::at(&firm.client, firm.employer.firm().address(), worker.clone()).await.unwrap();
-        let handles = payslips.find(None).await.unwrap().payslip.handles();
+        let handles = firm.people[0].handles().await;
         net.kill(NodeId::key(0));
         net.start(NodeId::key(0)).unwrap();
         net.wait_ready(NodeId::key(0)).await.unwrap();

@@ -13,4 +13,5 @@ mod renewals;
 mod restores;
 mod rig;
 mod slow_finality;
+mod terms;
 mod upgrading;

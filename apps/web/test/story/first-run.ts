@@ -3,7 +3,7 @@ import { privateKeyToAddress } from 'viem/accounts'
 import { beforeAll, expect, test } from 'vitest'
 import { exactDollars, formatMicros } from '../../src/format.ts'
 import { card, press, see, tableOf } from '../support/browser.ts'
-import { payroll, payrollOn } from '../support/firms.ts'
+import { oldPayrollOn, payroll } from '../support/firms.ts'
 import {
   ANN,
   asEmployer,
@@ -22,11 +22,11 @@ import {
 
 beforeAll(async () => {
   const limitOf = (worker: typeof ANN) => ([ANN, BEN].includes(worker) ? dollars(LIMIT) : '')
-  await payrollOn(
+  await oldPayrollOn(
     csv('address,salary,limit', (it) => `${dollars(it.salary)},${limitOf(it)}`),
     'hire',
   )
-  await payrollOn(PAY_FILE, 'pay --run 2 --period 2027-02')
+  await oldPayrollOn(PAY_FILE, 'pay --run 2 --period 2027-02')
 })
 
 test('the totals equal a plaintext run, on the page and in the export', async () => {

@@ -2,13 +2,13 @@ import { privateKeyToAddress } from 'viem/accounts'
 import { expect, test } from 'vitest'
 import { payrollAbi } from '../../src/payroll/abi.ts'
 import { answerAsStale, card, press, see, tableOf } from '../support/browser.ts'
-import { payroll, payrollOn } from '../support/firms.ts'
-import { veilpay } from '../support/office.ts'
+import { oldPayrollOn, payroll } from '../support/firms.ts'
+import { oldVeilpay } from '../support/office.ts'
 import { asEmployer, BEN, DRAW, dollars, ledger, net } from './firm.ts'
 
 test('totals that repay an advance add up as shown, and do not show it', async () => {
-  await veilpay(`advance ${dollars(DRAW)} --payroll ${net.sample.payroll}`, BEN)
-  await payrollOn(`address,bonus\n${BEN.address},`, 'pay --run 3 --period 2027-03')
+  await oldVeilpay(`advance ${dollars(DRAW)} --payroll ${net.sample.payroll}`, BEN)
+  await oldPayrollOn(`address,bonus\n${BEN.address},`, 'pay --run 3 --period 2027-03')
   const page = await asEmployer()
   await press(page, 'Open totals')
   await see(page, 'Export CSV')

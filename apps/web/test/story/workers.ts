@@ -6,7 +6,7 @@ import { artifact, type Person } from '../../../../sdk/test/support/localnet.ts'
 import { formatMicros } from '../../src/format.ts'
 import { payrollAbi } from '../../src/payroll/abi.ts'
 import { card, press, see, tableOf } from '../support/browser.ts'
-import { veilpay } from '../support/office.ts'
+import { oldVeilpay } from '../support/office.ts'
 import {
   ANN,
   asAnn,
@@ -78,7 +78,7 @@ test('the net pay shows while the other lines are held up, and does not change w
 })
 
 test("the employer reads a dismissed worker's debt, until it is closed", async () => {
-  await veilpay(`advance ${dollars(DRAW)} --payroll ${net.sample.payroll}`, ANN)
+  await oldVeilpay(`advance ${dollars(DRAW)} --payroll ${net.sample.payroll}`, ANN)
   const owed = DRAW * 10_000n
   const page = await asEmployer()
   const firm = { address: net.sample.payroll, abi: artifact('Payroll').abi }

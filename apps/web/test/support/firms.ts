@@ -7,6 +7,7 @@ import { promisify } from 'node:util'
 import { veilActions } from '@veilpay/sdk'
 import { toHex, zeroHash } from 'viem'
 import { privateKeyToAddress } from 'viem/accounts'
+import { asReleased } from '../../../../sdk/test/support/first-release.ts'
 import { artifact, inRepository } from '../../../../sdk/test/support/localnet.ts'
 import { net } from './stage.ts'
 
@@ -26,14 +27,23 @@ export function payrollOn(text: string, line: string) {
   return payroll(`${line} file.csv --yes`)
 }
 
+/** As `payroll`, with the first release's program, which also hires and pays. */
+export const oldPayroll = (line: string) =>
+  asReleased(net.dir, `payroll ${line} --key sample/employer.key --payroll ${net.sample.payroll}`)
+
+/** That, with a file of this text as `file.csv`. */
+export function oldPayrollOn(text: string, line: string) {
+  writeFileSync(join(net.dir, 'file.csv'), text)
+  return oldPayroll(`${line} file.csv`)
+}
+
 /** Puts a twin in the sample firm's place, whose run 1 has no period, as the first release allowed. */
 export async function useFirmWithoutPeriods() {
   const rates = '--federal 22 --state 5 --social 6.2 --retirement 4'
-  const app = (await payroll(`create --first-release --year 2027 ${rates} --reference twin`))
-    .payroll
+  const app = (await oldPayroll(`create --year 2027 ${rates} --reference twin`)).payroll
   net.sample.payroll = app
-  await payroll('hire sample/hire.csv')
-  await payroll('fund 10000000')
+  await oldPayroll('hire sample/hire.csv')
+  await oldPayroll('fund 10000000')
   const employer = net
     .walletOf(net.sample.employer.key)
     .extend(veilActions({ network: net.network }))

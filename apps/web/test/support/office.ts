@@ -8,6 +8,7 @@ import type { BrowserContextOptions, Locator, Page } from 'playwright-core'
 import type { Abi, Address, Hex } from 'viem'
 import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
 import { expect } from 'vitest'
+import { asReleased } from '../../../../sdk/test/support/first-release.ts'
 import { inRepository } from '../../../../sdk/test/support/localnet.ts'
 import { approve, card, installWallet, press, type Quirks, upload } from './browser.ts'
 import { browser, net } from './stage.ts'
@@ -32,6 +33,12 @@ export async function veilpay(line: string, as?: Somebody) {
     { cwd: net.dir, env: { ...process.env, VEILPAY_NETWORK: 'network.toml' } },
   )
   return JSON.parse(stdout)
+}
+
+/** The same with the first release's program. */
+export function oldVeilpay(line: string, as: Somebody) {
+  writeFileSync(join(net.dir, `${as.address}.key`), as.key, { mode: 0o600 })
+  return asReleased(net.dir, `${line} --key ${as.address}.key`)
 }
 
 export const giveGas = (...people: Pick<Somebody, 'address'>[]) =>

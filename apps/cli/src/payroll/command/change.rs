@@ -1,7 +1,7 @@
 use clap::Subcommand;
 use veilpay_protocol::Address;
 
-use super::options::{FIRST_RELEASE, RateArgs, SampleArg, TermArgs, YearArg};
+use super::options::{RateArgs, SampleArg, TermArgs, YearArg};
 use crate::{
     money_arg::{checksummed, recipient},
     payroll::{file::FileArgs, party::AtFirm, periods::Selection},
@@ -55,13 +55,6 @@ pub enum Change {
     Year {
         /// The one after the current one
         year: u16,
-        // Off by default. Gain: the year can end although an abandoned run may have left somebody unpaid. Not
-        // measured. Why off: a year cannot be taken back. Turn on: once `pay --rest-of` with that run's file
-        // shows that nobody is owed, or the rest is not to be paid in this year. See
-        // journal/bugs/year-inside-run.md and journal/bugs/newcomer-hides-a-rest.md.
-        /// Nothing that this abandoned run left unpaid is to be paid in the year that ends
-        #[arg(help_heading = FIRST_RELEASE, long, value_name = "RUN")]
-        despite_run: Vec<u32>,
         #[command(flatten)]
         at: AtFirm,
     },

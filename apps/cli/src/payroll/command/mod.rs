@@ -29,13 +29,8 @@ pub enum Command {
         /// The name that its workers see on their payslips. Only they and you can read it
         #[arg(long, default_value = "", hide_default_value = true, value_name = "TEXT")]
         name: String,
-        // Off by default. Gain: tests can make the firms that users still have. Why off: such a firm lacks most of
-        // docs/command-line.md. Turn on: in tests only. See journal/rebuilding-payroll.md.
-        /// Use the contract of the first release
-        #[arg(long, hide = true, conflicts_with = "payees")]
-        first_release: bool,
         /// Pay in this confidential token, for all the firm's life [default: the network's]
-        #[arg(long, value_name = "ADDRESS", conflicts_with = "first_release")]
+        #[arg(long, value_name = "ADDRESS")]
         token: Option<Address>,
         // Off by default. Gain: 33,000 less gas a payment in a firm of 30, and deposits are secret. Why off: workers get
         // no money. Turn on: if you pay them by other means. See journal/money-by-default.md.
@@ -98,8 +93,6 @@ pub enum Command {
         #[command(flatten)]
         quota: QuotaArg,
         #[command(flatten)]
-        batch: BatchArg,
-        #[command(flatten)]
         at: AtFirm,
     },
     /// Review a file and pay its workers. If interrupted, run it again: nobody is paid twice for a day
@@ -121,13 +114,9 @@ pub enum Command {
         #[arg(long)]
         hold: bool,
         #[command(flatten)]
-        old: OldPayArgs,
-        #[command(flatten)]
         review: ReviewArgs,
         #[command(flatten)]
         quota: QuotaArg,
-        #[command(flatten)]
-        batch: BatchArg,
         #[command(flatten)]
         at: AtFirm,
     },

@@ -5,7 +5,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use veilpay_payroll::{self as old, Native, Taxes, sheet::Layout};
+use veilpay_payroll::{Native, Taxes, first_release as old, sheet::Layout};
 use veilpay_payroll_client::{Error, Firm, Job, OldBonuses, PayPeriod};
 use veilpay_protocol::Address;
 
@@ -66,7 +66,7 @@ pub async fn payslip(run: Option<Run>, party: &Party, account: Address, output: 
         Some(Run { firm, number }) if firm.has_paid(account, number).await? => {
             Err(Error::Unreadable(account).into())
         }
-        _ => Err(old::Error::NoPayslip(account).into()),
+        _ => Err(veilpay_payroll::Error::NoPayslip(account).into()),
     }
 }
 

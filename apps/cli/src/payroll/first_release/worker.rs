@@ -1,11 +1,15 @@
 //! `veilpay payslip` and `veilpay advance`, at a firm of the first release.
 
 use anyhow::Result;
-use veilpay_payroll::{AdvanceStep, Cents, Micros, Payslips, Split, Worker};
+use veilpay_payroll::{
+    Cents, Micros,
+    first_release::{Payslips, Split},
+};
 use veilpay_payroll_client::Lines;
 use veilpay_protocol::Address;
 
 use crate::{
+    exit::Exit,
     output::Output,
     payroll::{
         party::{AtFirm, Party},
@@ -38,27 +42,15 @@ pub async fn year(party: &Party, firm: Address, year: u16) -> Result<(Lines, Mic
     ))
 }
 
-pub async fn advance(at: &AtFirm, amount: Option<Cents>, reference: &str, output: Output) -> Result<()> {
+pub async fn advance(at: &AtFirm, amount: Option<Cents>, output: Output) -> Result<()> {
+    const CLOSED: &str = "nothing can be drawn from a firm of the first release. Its employer must first run `veilpay \
+        payroll move`";
     let (firm, identity) = at.open().await?;
-    let employer = firm.employer();
-    name_employer(employer, output);
-    let worker = Worker::new(firm, identity);
-    let report = |step| {
-        output.progress(match step {
-            AdvanceStep::OpeningHeadroom => "Opening your headroom",
-            AdvanceStep::ProvingCover => "Proving that your pay covers your limit, once for these terms",
-            AdvanceStep::Checking => "The key nodes are checking that the amount fits, without seeing it",
-            AdvanceStep::Settling => "Settling; if you interrupt, run the same command again",
-        });
-    };
-    let Some(amount) = amount else {
-        report(AdvanceStep::OpeningHeadroom);
-        return output
-            .result_at(employer, &Credit { drawn: None, when: None, headroom: worker.headroom().await? });
-    };
-    let advance = worker.advance(amount, reference, report).await?;
-    output.result_at(
-        employer,
-        &Credit { drawn: Some(advance.drawn), when: Some(advance.when), headroom: advance.headroom },
-    )
+    if amount.is_some() {
+        return Err(Exit::Refused.because(CLOSED));
+    }
+    name_employer(firm.employer(), output);
+    let headroom = firm.headroom(&identity).await?;
+    output.warn(CLOSED);
+    output.result_at(firm.employer(), &Credit { drawn: None, when: None, headroom })
 }

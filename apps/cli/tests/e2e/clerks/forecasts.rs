@@ -58,7 +58,10 @@ async fn every_kind_of_batch_fits_a_block_of_fifteen_million() {
             desk.boss(line).await.succeeded();
         }
         desk.create_old().await;
-        for line in both.iter().chain(&["move --paid-until 2027-01-31"]) {
+        for line in ["fund 900000", "hire staff", "pay pay --run 1 --period 2027-01 --only 1"] {
+            desk.before(line).await;
+        }
+        for line in both[2..].iter().chain(&["move --paid-until 2027-01-31"]) {
             desk.boss(line).await.succeeded();
         }
     })

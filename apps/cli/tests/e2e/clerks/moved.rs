@@ -2,19 +2,16 @@
 
 use std::{cell::Cell, sync::Arc};
 
-use alloy_primitives::{B256, Bytes};
-use veilpay_chain::Sender;
+use alloy_primitives::Bytes;
 use veilpay_client::Client;
 use veilpay_node::identity_file;
-use veilpay_payroll::{
-    self as old, Keys, Micros, Native,
-    contract::{AMOUNT_LIMBS, PayFile, Start, pay_from_file},
-};
+use veilpay_payroll::{Keys, Micros, Native, first_release as old};
 use veilpay_payroll_client::{EarlierPeriod, Founding, HostError, Move, Predecessor};
 use veilpay_protocol::Address;
 
 use super::{Desk, assert_shows};
 use crate::{
+    first_release::as_released,
     proxy::{self, Handling},
     support::{command::veilpay, network::PATIENCE},
 };
@@ -28,45 +25,41 @@ impl Desk {
         desk.net.fund(&[ann, bob]).await.unwrap();
         desk.write("staff.csv", format!("address,salary,limit\n{ann},5000,1000\n{bob},3000,1000\n"));
         desk.write("pay.csv", format!("address,bonus\n{ann},100\n{bob},0\n"));
-        desk.boss(&format!("fund {dollars} --reference first")).await.succeeded();
-        desk.boss("hire staff.csv").await.succeeded();
+        desk.before(&format!("fund {dollars} --reference first")).await;
+        desk.before("hire staff.csv").await;
         (desk, [ann, bob])
     }
 
     pub(super) async fn create_old(&mut self) {
-        let create =
-            "payroll create --first-release --year 2027 --federal 20 --state 5 --social 10 --retirement 5";
-        let line = format!("{create} --json --key boss --network {}", self.net.network_file().display());
-        self.payroll = veilpay(self.dir(), &line).await.json()["payroll"].as_str().unwrap().into();
+        let create = "payroll create --year 2027 --federal 20 --state 5 --social 10 --retirement 5";
+        self.payroll =
+            as_released(self.dir(), &self.line("boss", create)).await["payroll"].as_str().unwrap().into();
+    }
+
+    /// With the first release's program.
+    pub(super) async fn before(&self, arguments: &str) {
+        self.before_at(&self.payroll, "boss", &format!("payroll {arguments}")).await
+    }
+
+    async fn before_at(&self, firm: &str, party: &str, arguments: &str) {
+        as_released(self.dir(), &self.line(party, arguments).replace(&self.payroll, firm)).await;
     }
 
     async fn pay_old(&self, run: u32, period: &str) {
-        self.boss(&format!("pay pay.csv --run {run} --period {period} --again --yes")).await.succeeded();
+        self.before(&format!("pay pay.csv --run {run} --period {period}")).await;
     }
 
-    /// As the first release's client did, which took any name for a period.
+    /// That program took any name for a period.
     async fn pay_as_before(&self, firm: &str, run: u32, name: &str, bonuses: &[(Address, u64)]) {
-        let key = Arc::new(identity_file::read(&self.dir().join("boss")).unwrap());
-        let (client, firm) =
-            (Client::connect(self.net.network().clone()).await.unwrap(), firm.parse().unwrap());
-        let mut payments = Vec::new();
-        for &(worker, cents) in bonuses {
-            payments.push((
-                worker,
-                client.encrypt(cents, AMOUNT_LIMBS, firm, key.address()).await.unwrap().bytes,
-            ));
-        }
-        let name = B256::right_padding_from(name.as_bytes());
-        let start = Start { checkedRun: run - 1, period: run, periodName: name, despiteChange: false };
-        let file = PayFile { fingerprint: Default::default(), size: bonuses.len() as u32 };
-        let sender = Sender::new(self.net.watcher(), key);
-        sender
-            .send(pay_from_file(firm, run, file, start, payments))
-            .await
-            .unwrap()
-            .finalized()
-            .await
-            .unwrap();
+        let rows: String =
+            bonuses.iter().map(|(worker, cents)| format!("{worker},{}\n", cents / 100)).collect();
+        self.write("old.csv", format!("address,bonus\n{rows}"));
+        self.before_at(firm, "boss", &format!("payroll pay old.csv --run {run} --period {name}")).await;
+    }
+
+    async fn rehire_as_before(&self, firm: &str, worker: Address) {
+        self.write("old.csv", format!("address,salary\n{worker},5000\n"));
+        self.before_at(firm, "boss", "payroll hire old.csv").await;
     }
 
     /// Goes on at the new address, and gives the old one.
@@ -80,7 +73,6 @@ impl Desk {
         veilpay(self.dir(), &line.replace(&self.payroll, firm)).await
     }
 
-    /// As another program would reach the old firm.
     async fn old_employer(&self, firm: &str) -> (Native, old::Employer) {
         let own = Arc::new(identity_file::read(&self.dir().join("boss")).unwrap());
         let client = Client::connect(self.net.network().clone()).await.unwrap();
@@ -99,10 +91,10 @@ impl Desk {
 async fn a_move_carries_ended_limits_a_deficit_and_references_and_no_day_is_paid_twice() {
     let (mut desk, [ann, bob]) = Desk::of_first_release(10_000).await;
     desk.pay_old(1, "2027-01").await;
-    desk.run("ann", "advance 100 --reference rent").await.succeeded();
+    desk.before_at(&desk.payroll, "ann", "advance 100 --reference rent").await;
     desk.boss("move --paid-until 2072-01-31 --yes").await.failed(3, "tax year 2027");
     desk.boss("move --paid-until 2027-01-31").await.failed(4, "1 of the staff owe");
-    desk.boss(&format!("limit {bob} 0")).await.succeeded();
+    desk.before(&format!("limit {bob} 0")).await;
     desk.pay_as_before(&desk.payroll, 2, "2027-02-a", &[(ann, 10_000), (bob, 0)]).await;
     desk.boss("move --paid-until 2027-01-31 --yes").await.failed(3, "the period 2027-02-a");
     desk.boss("move --paid-until 2027-02-15").await.failed(3, "may have days after");
@@ -127,9 +119,7 @@ async fn a_move_carries_ended_limits_a_deficit_and_references_and_no_day_is_paid
     for stale in ["hire staff.csv --rehire", "fund 5", "year 2028", &format!("dismiss {ann}")] {
         desk.boss_at(&old, stale).await.failed(3, "this firm has moved");
     }
-    let (_, other_program) = desk.old_employer(&old).await;
-    let terms = old::sheet::Terms { salary: old::Cents(500_000), limit: None };
-    other_program.rehire(&[old::sheet::Row { line: 2, worker: ann, value: terms }], |_| ()).await.unwrap();
+    desk.rehire_as_before(&old, ann).await;
     desk.pay_as_before(&old, 3, "2027-04", &[(ann, 0)]).await;
     desk.boss("pay pay.csv --period 2027-04 --yes").await.failed(3, "by the firm that this one moved from");
     desk.pay_as_before(&old, 4, "2027-w19", &[(ann, 0)]).await;
@@ -175,17 +165,12 @@ async fn a_moved_firm_knows_those_who_left_before_the_move() {
 #[tokio::test(flavor = "multi_thread")]
 async fn no_change_while_a_move_waits_leaves_it_stuck_on_a_limit() {
     let (mut desk, [_, bob]) = Desk::of_first_release(10_000).await;
-    desk.run("ann", "advance 100").await.succeeded();
+    desk.before_at(&desk.payroll, "ann", "advance 100").await;
     desk.boss("move --paid-until 2026-12-31").await.failed(4, "1 of the staff owe");
-    for change in [&format!("salary {bob} 1500"), "rates --federal 50 --state 5 --social 10 --retirement 5"] {
-        desk.boss(change).await.failed(3, "keeps a limit of $1,000.00");
-    }
-    desk.boss("rates --federal 30 --state 5 --social 10 --retirement 5").await.succeeded();
-    let (_, other_program) = desk.old_employer(&desk.payroll).await;
-    other_program.set_salary(bob, old::Cents(150_000)).await.unwrap();
-    desk.pay_old(1, "2027-01").await;
+    desk.before(&format!("salary {bob} 1500")).await;
+    desk.boss("pay pay.csv --run 1 --period 2027-01 --yes").await.succeeded();
     desk.move_on("2027-01-31").await;
-    assert_shows(&desk.boss("staff").await.json(), &[("/0/limit", "1000.00"), ("/1/limit", "750.00")]);
+    assert_shows(&desk.boss("staff").await.json(), &[("/0/limit", "1000.00"), ("/1/limit", "900.00")]);
 }
 
 /// An old firm whose second clerk gives a command just before the move's calls there, the first or the second time.
@@ -212,7 +197,13 @@ impl Predecessor for Raced<'_> {
 
     async fn send_in_order(&self, calls: Vec<Bytes>) -> Result<(), HostError> {
         if self.turns_before.replace(self.turns_before.get() - 1) == 0 {
-            self.code.set(Some(self.desk.boss(&self.command).await.code));
+            match self.command.starts_with("dismiss") {
+                true => self.code.set(Some(self.desk.boss(&self.command).await.code)),
+                false => {
+                    self.desk.before(&self.command).await;
+                    self.code.set(Some(0));
+                }
+            }
         }
         self.employer.send_in_order(calls).await
     }
@@ -225,7 +216,7 @@ async fn a_change_during_a_move_reaches_the_new_firm_or_is_refused() {
     let races = [
         (format!("dismiss {bob}"), 0, (0, false)),
         (format!("salary {ann} 3500"), 0, (0, false)),
-        (format!("salary {ann} 3400"), 1, (3, true)),
+        (format!("dismiss {ann}"), 1, (3, true)),
     ];
     for (command, turns_before, expected) in races {
         let (host, employer) = desk.old_employer(&desk.payroll).await;
@@ -253,8 +244,8 @@ async fn earlier_pay_is_found_after_a_recovery_and_a_handover_and_is_granted_onl
     desk.net.fund(&[spare, heir]).await.unwrap();
     desk.pay_old(1, "2027-12").await;
     desk.boss("year 2028").await.succeeded();
-    desk.boss("rates --federal 20 --state 5 --social 10 --retirement 6").await.succeeded();
-    desk.run("ann", "advance 100 --reference rent").await.succeeded();
+    desk.before("rates --federal 20 --state 5 --social 10 --retirement 6").await;
+    desk.before_at(&desk.payroll, "ann", "advance 100 --reference rent").await;
     desk.pay_old(2, "2028-01").await;
     let old = desk.move_on("2028-01-31").await;
 
@@ -338,7 +329,7 @@ async fn a_debtor_who_left_during_a_move_still_owes_and_a_spare_gets_the_years_b
         desk.boss(&format!("year {year}")).await.succeeded();
     }
     desk.pay_old(2, "2030-01").await;
-    desk.run("bob", "advance 500").await.succeeded();
+    desk.before_at(&desk.payroll, "bob", "advance 500").await;
     desk.boss("move --paid-until 2030-01-31").await.failed(4, "1 of the staff owe");
     desk.boss(&format!("dismiss {bob}")).await.succeeded();
     let old = desk.move_on("2030-01-31").await;
@@ -358,9 +349,7 @@ async fn a_debtor_who_left_during_a_move_still_owes_and_a_spare_gets_the_years_b
 async fn a_statement_has_the_savings_of_a_year_in_which_only_their_rate_changed() {
     let (mut desk, [ann, bob]) = Desk::of_first_release(50_000).await;
     let save = async |percent: u8| {
-        desk.boss(&format!("rates --federal 20 --state 5 --social 10 --retirement {percent}"))
-            .await
-            .succeeded();
+        desk.before(&format!("rates --federal 20 --state 5 --social 10 --retirement {percent}")).await;
     };
     desk.pay_old(1, "2027-11").await;
     save(6).await;
@@ -369,9 +358,9 @@ async fn a_statement_has_the_savings_of_a_year_in_which_only_their_rate_changed(
     desk.boss("year 2028").await.succeeded();
     desk.pay_old(3, "2028-01").await;
     save(7).await;
-    desk.boss(&format!("salary {bob} 4000")).await.succeeded();
+    desk.before(&format!("salary {bob} 4000")).await;
     desk.write("february.csv", format!("address,bonus\n{ann},0\n{bob},100\n"));
-    desk.boss("pay february.csv --run 4 --period 2028-02 --yes").await.succeeded();
+    desk.before("pay february.csv --run 4 --period 2028-02").await;
     desk.move_on("2028-02-29").await;
 
     let savings = async |options: &str| {
@@ -393,9 +382,7 @@ async fn no_day_is_paid_again_unasked_that_another_program_has_paid_in_the_old_f
     let (mut desk, [ann, bob]) = Desk::of_first_release(30_000).await;
     desk.pay_old(1, "2027-01").await;
     let old = desk.move_on("2027-01-31").await;
-    let terms = old::sheet::Terms { salary: old::Cents(500_000), limit: None };
-    let row = old::sheet::Row { line: 2, worker: ann, value: terms };
-    desk.old_employer(&old).await.1.rehire(&[row], |_| ()).await.unwrap();
+    desk.rehire_as_before(&old, ann).await;
     desk.pay_as_before(&old, 2, "sprint-four", &[(ann, 0)]).await;
     desk.boss_at(&old, &format!("dismiss {ann}")).await.succeeded();
     let asked = desk.boss("pay pay.csv --period 2027-02").await;

@@ -32,7 +32,7 @@ async fn an_old_firm_moves_once_its_debts_are_repaid_and_no_day_is_paid_in_both(
     );
     assert_eq!(run("boss", OLD, "payroll move --paid-until 2025-03-31").await.json(), moved);
     let new = moved["payroll"].as_str().unwrap();
-    run("boss", OLD, "payroll pay boss-run-5.csv --run 6 --period 2025-04 --again --yes")
+    run("boss", OLD, "payroll pay boss-run-5.csv --run 6 --period 2025-04 --yes")
         .await
         .failed(3, "does not work");
     run("boss", new, "payroll pay boss-run-5.csv --period 2025-03 --yes").await.failed(4, "before it moved");

@@ -19,9 +19,6 @@ async fn options_that_mean_nothing_and_addresses_without_a_key_are_refused() {
     for figure in [5_000, 12_000] {
         desk.boss(&format!("fund {figure} --restart")).await.failed(3, "`withdraw` takes from it");
     }
-    for flag in ["--rest", "--again", "--despite-run 1", "--despite-change", "--batch 5"] {
-        desk.boss(&format!("pay pay.csv --period 2027-01 {flag}")).await.failed(3, "so leave it out");
-    }
 
     let mistyped = "0xF7cf94B1dFEF3f4DC2009E518A718ad9bC00791E";
     for verb in ["grant-auditor --period 2027-01", "sponsor", "revoke"] {

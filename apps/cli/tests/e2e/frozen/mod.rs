@@ -159,8 +159,14 @@ impl Thawed {
             self.assert_only_the_new_registry_makes_new_firms(client),
         );
         self.compare(&self.expected.sequel).await;
+        let run = async |party: &str, line: &str| {
+            veilpay(self.dir(), &format!("{line} --key {party}.key --json")).await
+        };
+        run("ann", &format!("advance 99.99 --payroll {boss}")).await.failed(4, "veilpay payroll move");
+        let moved =
+            run("boss", &format!("payroll move --paid-until 2025-03-31 --payroll {boss}")).await.json();
         let advance =
-            veilpay(self.dir(), &format!("advance 99.99 --payroll {boss} --key ann.key --json")).await;
+            run("ann", &format!("advance 99.99 --payroll {}", moved["payroll"].as_str().unwrap())).await;
         assert_eq!(advance.json()["headroom"], "400.01");
         let create = "payroll create --year 2025 --federal 10 --state 0 --social 7.65 --retirement 0 --key baker.key --json";
         assert_eq!(veilpay(self.dir(), create).await.json()["payroll"], format!("{baker:#x}"));

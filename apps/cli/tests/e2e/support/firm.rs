@@ -6,17 +6,20 @@ use futures::future::join_all;
 use veilpay_client::Client;
 use veilpay_localnet::Localnet;
 use veilpay_payroll::{
-    Cents, Employer, Micros, Split, Worker,
-    contract::Rates,
+    Cents, Keys, Micros, Native,
     sheet::{Row, Terms},
 };
-use veilpay_protocol::Identity;
+use veilpay_payroll_client::{
+    Amounts, Employer, Error, Firm, Founding, Job, Lines, Newcomer, Pay, PayPeriod, Payday, Payslip, Worker,
+    abi::{Contract::workerOfCall, Rates},
+};
+use veilpay_protocol::{Address, Handle, Identity};
 
 use super::network::PATIENCE;
 
 pub const LIMIT: Cents = Cents(150_000);
 const RATES: [u16; 4] = [2_137, 455, 620, 0];
-const DEPOSIT: Cents = Cents(9_876_543_210);
+const DEPOSIT: Cents = Cents(98_765_432_109);
 /// Salary and bonus. The last worker's pay is the most that inputs can hold.
 const PAY_CENTS: [(u64, u64); 4] = [
     (1_234_567_891, 1_618_033_988),
@@ -27,7 +30,7 @@ const PAY_CENTS: [(u64, u64); 4] = [
 
 pub struct Person {
     pub identity: Arc<Identity>,
-    pub worker: Worker,
+    pub worker: Worker<Native>,
     pub salary: Cents,
     pub bonus: Cents,
     /// Advances since the last pay.
@@ -35,58 +38,101 @@ pub struct Person {
     net_to_date: i128,
 }
 
+impl Person {
+    /// The latest.
+    pub async fn payslip(&self) -> Result<Payslip, Error> {
+        self.worker.payslip(&self.worker.postings(1).await?[0]).await
+    }
+
+    /// Those of the latest payslip, as they were granted.
+    pub async fn handles(&self) -> Vec<Handle> {
+        self.worker.postings(1).await.unwrap()[0].handles().iter().copied().map(Handle).collect()
+    }
+
+    pub async fn net_pay(&self) -> Handle {
+        Handle(self.worker.postings(1).await.unwrap()[0].net())
+    }
+}
+
 pub struct TestFirm {
     pub client: Client,
-    pub employer: Employer,
+    pub employer: Employer<Native>,
     pub people: Vec<Person>,
     treasury: i128,
 }
 
+pub fn host(client: &Client, own: &Arc<Identity>) -> Native {
+    Native::new(client.clone(), Keys { own: own.clone(), wallet: None, payer: None }, PATIENCE)
+}
+
 impl TestFirm {
-    /// Created, funded and staffed.
+    /// Created, funded and staffed. It only keeps books.
     pub async fn found(net: &Localnet) -> Self {
         let keys = [(); PAY_CENTS.len() + 1].map(|()| Arc::new(Identity::generate(&mut rand::thread_rng())));
         net.fund(&keys.each_ref().map(|key| key.address())).await.unwrap();
-        let [employer, workers @ ..] = keys;
+        let [boss, workers @ ..] = keys;
         let client = Client::connect(net.network().clone()).await.unwrap();
-        let [federal, state, social, retirement] = RATES;
-        let rates = Rates { federal, state, social, retirement };
-        let employer = Employer::deploy(&client, net.watcher(), employer, rates, 2030).await.unwrap();
-
-        let person = |(identity, (salary, bonus)): (Arc<Identity>, _)| Person {
-            worker: Worker::new(employer.firm().clone().with_timeout(PATIENCE), identity.clone()),
-            identity,
-            salary: Cents(salary),
-            bonus: Cents(bonus),
-            owes: Cents(0),
-            net_to_date: 0,
+        let ([federal, state, social, retirement], boss) = (RATES, host(&client, &boss));
+        let founding = Founding {
+            rates: Rates { federal, state, social, retirement },
+            year: 2030,
+            reader: boss.reader(),
+            predecessor: None,
+            reference: String::new(),
+            backing: None,
         };
-        let people = workers.into_iter().zip(PAY_CENTS).map(person).collect();
-        let firm = Self { client, employer, people, treasury: Micros::from(DEPOSIT).0 };
-        let terms = firm.rows(|person| Terms { salary: person.salary, limit: Some(LIMIT) });
-        tokio::try_join!(firm.employer.hire(&terms, |_| ()), firm.employer.fund(DEPOSIT, "")).unwrap();
-        firm
+        let employer = boss.found(&founding, "").await.unwrap();
+
+        let newcomer = |(line, (key, (salary, _))): (_, (&Arc<Identity>, _))| {
+            let terms = Terms { salary: Cents(salary), limit: Some(LIMIT) };
+            Row { line, worker: key.address(), value: Newcomer { name: String::new(), terms } }
+        };
+        let rows = (2..).zip(workers.iter().zip(PAY_CENTS)).map(newcomer).collect();
+        let deposit = Job::Deposit { cents: DEPOSIT, reference: String::new(), is_whole: false };
+        for job in [Job::Hire { rows, takes_back: false }, deposit] {
+            employer.apply(&job, |_| ()).await.unwrap();
+        }
+
+        let mut people = Vec::new();
+        for (identity, (salary, bonus)) in workers.into_iter().zip(PAY_CENTS) {
+            let firm = Firm::open(host(&client, &identity), employer.firm().address()).await.unwrap();
+            let worker = Worker::open(firm, identity.address()).await.unwrap();
+            let (salary, bonus) = (Cents(salary), Cents(bonus));
+            people.push(Person { identity, worker, salary, bonus, owes: Cents(0), net_to_date: 0 });
+        }
+        Self { client, employer, people, treasury: Micros::from(DEPOSIT).0 }
     }
 
-    /// Pays a run, and holds every payslip and the totals against the books.
+    pub fn address(&self) -> Address {
+        self.employer.firm().address()
+    }
+
+    pub async fn salary_of(&self, account: Address) -> Handle {
+        Handle(self.employer.firm().view(workerOfCall { account }).await.unwrap().salary)
+    }
+
+    /// Pays for the month with this number, and holds every payslip and the totals against the books.
     pub async fn pay_and_check(&mut self, run: u32) {
-        self.employer.pay(run, &self.rows(|person| person.bonus), |_| ()).await.unwrap();
-        let payslips = join_all(self.people.iter().map(|person| person.worker.payslip(None)));
-        let (payslips, totals) = tokio::join!(payslips, self.employer.totals(None));
+        let period = PayPeriod { dates: format!("2030-{run:02}").parse().unwrap(), off_cycle: None };
+        let rows = self.rows(|person| Pay { amounts: Amounts::Bonus(person.bonus), note: String::new() });
+        self.employer.pay(Payday { period, label: 0, is_held: false, rows }, |_| ()).await.unwrap();
+        self.employer.fund().await.unwrap();
+        let payslips = join_all(self.people.iter().map(Person::payslip));
+        let (payslips, totals) = tokio::join!(payslips, self.employer.totals(run));
 
         let mut all_pay = 0;
         for (person, payslip) in self.people.iter_mut().zip(payslips) {
             let (pay, owed) = (person.salary.0 + person.bonus.0, std::mem::take(&mut person.owes).0);
             let (payslip, expected) = (payslip.unwrap(), split(pay, owed));
             person.net_to_date += expected.net.0;
-            assert_eq!((payslip.run, payslip.amounts), (run, expected));
-            assert_eq!(payslip.year_to_date.net, Micros(person.net_to_date));
-            assert_eq!(payslip.year_to_date.gross, split(pay * u64::from(run), 0).gross);
+            assert_eq!((payslip.period, payslip.is_due, payslip.lines), (period, false, expected));
+            assert_eq!(payslip.to_date.net, Micros(person.net_to_date));
+            assert_eq!(payslip.to_date.gross, split(pay * u64::from(run), 0).gross);
             all_pay += pay;
         }
         let (totals, expected) = (totals.unwrap(), split(all_pay, 0));
         self.treasury -= expected.gross.0;
-        assert_eq!((totals.amounts, totals.treasury), (expected, Micros(self.treasury)));
+        assert_eq!((totals.lines, totals.treasury), (expected, Micros(self.treasury)));
     }
 
     fn rows<T>(&self, value: impl Fn(&Person) -> T) -> Vec<Row<T>> {
@@ -100,10 +146,11 @@ impl TestFirm {
 }
 
 /// The recipe of scenarios/README.md.
-pub fn split(pay_cents: u64, owed_cents: u64) -> Split {
+pub fn split(pay_cents: u64, owed_cents: u64) -> Lines {
     let times = |cents: u64, basis_points: u16| i128::from(cents) * i128::from(basis_points);
     let (gross, withheld) = (times(pay_cents, 10_000), RATES.map(|rate| times(pay_cents, rate)));
     let net = gross - withheld.iter().sum::<i128>() - times(owed_cents, 10_000);
     let [federal, state, social, retirement] = withheld.map(Micros);
-    Split { gross: Micros(gross), federal, state, social, retirement, net: Micros(net) }
+    let (gross, repaid, net) = (Micros(gross), Micros(times(owed_cents, 10_000)), Micros(net));
+    Lines { gross, federal, state, social, retirement, repaid, net, ..Lines::default() }
 }

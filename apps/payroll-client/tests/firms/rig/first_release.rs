@@ -44,7 +44,7 @@ impl Predecessor for OldFirm {
 pub async fn moved_firm(desk: &Desk) -> Address {
     let (boss, [ann, bob]) = (desk.party(desk.boss), desk.staff());
     let arguments = (boss.network().decryption, RATES, 2027u16).abi_encode_params();
-    let old = OldFirm(boss.clone(), boss.create("artifacts/Payroll", arguments).await, desk.clone());
+    let old = OldFirm(boss.clone(), boss.create("released/b170554/Payroll", arguments).await, desk.clone());
     let input = async |amount, limbs| {
         let value = Plaintext { value: dollars(amount).0, limbs, sender: boss.sender(), seed: boss.random() };
         boss.encrypt(old.1, vec![value]).await.unwrap().remove(0)
