@@ -4,15 +4,16 @@ import type { Client } from 'viem'
 import { getNewestBlock } from './blocks.ts'
 import { MAX_HOLD_MS } from './gateway/hedge.ts'
 import { sleep } from './gateway/wait.ts'
-import { LIFETIME_S } from './request.ts'
 
 const POLL_MS = 1000
+/** No network is deployed on a slower chain. */
+const SLOWEST_FINALITY_MS = 12 * 3_600_000
 /** A ledger that shows no higher block in this many polls stands still. A device that sleeps makes none. */
 const STANDSTILL_POLLS = 120
 
 /**
- * Whether the block that is the newest now became final. It is false once the ledger stands still, or any
- * request would have expired. No gateway is asked, so none can make a reader wait longer, or give up sooner.
+ * Whether the block that is the newest now became final. It is false once the ledger stands still, or
+ * takes longer than any may. No gateway is asked, so none can make a reader wait longer, or give up sooner.
  */
 export async function untilHeadIsFinal(ledger: Client, signal: AbortSignal): Promise<boolean> {
   const heights: { wanted?: bigint; latest: bigint; final: bigint } = { latest: -1n, final: -1n }
@@ -29,7 +30,7 @@ export async function untilHeadIsFinal(ledger: Client, signal: AbortSignal): Pro
     }
     isAsking = false
   }
-  for (let polls = 0; polls * POLL_MS < LIFETIME_S * 1000; polls++) {
+  for (let polls = 0; polls * POLL_MS < SLOWEST_FINALITY_MS; polls++) {
     // Not awaited, since a wallet's transport has no time-out.
     if (!isAsking) void ask()
     await sleep(POLL_MS, signal)

@@ -4,6 +4,7 @@ import { createWalletClient, custom, keccak256, parseGwei, toFunctionSelector, t
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { afterAll, beforeAll, expect, test } from 'vitest'
 import {
+  type AsOf,
   NoGasError,
   type Token,
   TransactionUnknownError,
@@ -88,10 +89,23 @@ test('an endpoint that has stopped gives no balance, and an old block alone refu
     honest().request({ method: 'eth_getBlockByNumber', params: ['finalized', false] } as Json),
   )
   await through().moveTokens(wrap('unseen'))
-  const stopped = through((call, forward) => (isFinal(call) ? old : forward()))
+  const isHead = ({ method, params }: Json) =>
+    method === 'eth_getBlockByNumber' && params[0] === 'latest'
+  const stopped = through((call, forward) => (isFinal(call) || isHead(call) ? old : forward()))
   const outcome = () =>
     stopped.getTokenBalance({ token, timeoutMs: 5000 }).catch((it) => it.cause?.message)
   await expect.poll(outcome).toContain('is behind')
+
+  // One that only hears late of finality gives a balance with its date, and none without.
+  const late = through((call, forward) => {
+    if (call.method === 'eth_call' || call.method === 'eth_getCode') call.params[1] = 'finalized'
+    return isFinal(call) ? old : forward()
+  })
+  const dates: AsOf[] = []
+  await late.getTokenBalance({ token, onAsOf: (it) => dates.push(it) })
+  expect(dates).toMatchObject([{ block: BigInt(old.number), time: new Date(1000) }])
+  expect(dates[0]?.finalElsewhere).toBeGreaterThan(BigInt(old.number))
+  await expect(late.getTokenBalance({ token, timeoutMs: 3000 })).rejects.toThrow(WaitTimeoutError)
 })
 
 test('a tip that a stranger has driven up is not paid', async () => {

@@ -1,6 +1,6 @@
 import { createPublicClient, custom, numberToHex, zeroHash } from 'viem'
 import { afterEach, expect, test, vi } from 'vitest'
-import { refuseStaleLedger } from '../src/freshness.ts'
+import { getAsOf } from '../src/freshness.ts'
 import type { Network } from '../src/network.ts'
 
 afterEach(() => vi.unstubAllGlobals())
@@ -17,11 +17,17 @@ function check(headAgeS: number, saidFinal: number[]) {
   )
   const gateways = saidFinal.map((height) => ({ url: `http://gateway.invalid:${height}` }))
   const ledger = createPublicClient({ transport: custom({ request }) })
-  return refuseStaleLedger(ledger, { gateways } as unknown as Network)
+  return getAsOf(ledger, { gateways } as unknown as Network)
 }
 
 test('two of three gateways outweigh only an endpoint that has stopped', async () => {
   await check(0, [900, 900, 100])
   await expect(check(500, [900, 900, 100])).rejects.toThrow('is behind')
   await expect(check(0, [900, 900, 900])).rejects.toThrow('is behind')
+})
+
+test('an endpoint that has the blocks and hears late of their finality is dated, and not refused', async () => {
+  expect(await check(0, [150, 150, 150])).toMatchObject({ block: 100n, finalElsewhere: 150n })
+  expect(await check(0, [900, 900, 120])).toMatchObject({ block: 100n, finalElsewhere: 120n })
+  expect((await check(0, [900, 900, 100])).finalElsewhere).toBeUndefined()
 })

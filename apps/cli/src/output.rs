@@ -3,11 +3,22 @@
 use std::{
     fmt::Display,
     io::{Write, stderr},
+    sync::OnceLock,
 };
 
 use anyhow::Result;
+use jiff::Timestamp;
 use serde::Serialize;
+use serde_json::{Value, json};
+use veilpay_client::AsOf;
 use veilpay_protocol::Address;
+
+/// A process runs one command, on one ledger.
+static AS_OF: OnceLock<AsOf> = OnceLock::new();
+
+pub fn note_as_of(as_of: AsOf) {
+    AS_OF.get_or_init(|| as_of);
+}
 
 #[derive(Serialize)]
 struct AtEmployer<'a, T> {
@@ -42,9 +53,40 @@ impl Output {
         Ok(veilpay_node::process::print(text)?)
     }
 
+    /// The same for figures from the ledger, which say as of when they hold. No client can always tell an endpoint that
+    /// has stopped from a ledger that is idle.
+    pub fn figures(self, result: &(impl Serialize + Display)) -> Result<()> {
+        let Some(&AsOf { block, time_s, final_elsewhere }) = AS_OF.get() else { return self.result(result) };
+        if let Some(height) = final_elsewhere {
+            self.warn(format!(
+                "block {height} is final, but the ledger's endpoint has heard so only of block {block}"
+            ));
+        }
+        let time = Timestamp::from_second(time_s.try_into()?)?;
+        let (mut value, line) = (serde_json::to_value(result)?, format!("As of block {block}, at {time}."));
+        let is_table = value.is_array();
+        let objects = match &mut value {
+            Value::Array(rows) => &mut rows[..],
+            object => std::slice::from_mut(object),
+        };
+        for object in objects.iter_mut().filter_map(Value::as_object_mut) {
+            object.extend([("as_of_block".into(), json!(block)), ("as_of_time".into(), json!(time))]);
+        }
+        let text = match self.json {
+            true => serde_json::to_string_pretty(&value)?,
+            // A table is CSV, which other programs read.
+            false if is_table => {
+                self.progress(line);
+                result.to_string()
+            }
+            false => format!("{}\n{line}", result.to_string().trim_end()),
+        };
+        Ok(veilpay_node::process::print(text)?)
+    }
+
     /// The same for a worker. Anyone can create a genuine payroll and hire anyone, so a script is told whose it is.
     pub fn result_at(self, employer: Address, result: &(impl Serialize + Display)) -> Result<()> {
-        self.result(&AtEmployer { employer, result })
+        self.figures(&AtEmployer { employer, result })
     }
 
     /// Says what a person should know before the command goes on. A script gets it as one line of JSON.

@@ -195,6 +195,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
     let (movement, order, to) = match command {
         Command::Create { asset, party, .. } => return output.result(&create(asset, &party, output).await?),
         Command::Balance(at) => {
+            at.party.timeout.skip_catching_up();
             let holder = at.open(output).await?;
             let (account, Holder { token, worker, .. }) = (holder.account(&at).await?, holder);
             let held = async || account.balance().await.map_err(of_token);
@@ -210,7 +211,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
                 output.warn("you also have uncollected pay. `veilpay collect` shows how much");
             }
             let uncollected = uncollected.flatten();
-            return output.result(&Report::Balance { balance, plain, asset: token.asset(), uncollected });
+            return output.figures(&Report::Balance { balance, plain, asset: token.asset(), uncollected });
         }
         Command::Remit(at) => return output.result(&remit(&at, output).await?),
         Command::Deposit { order, to } => (Movement::Wrap, order, to),

@@ -51,7 +51,8 @@ contract FirmRolesTest is BackedOffice {
     }
 
     function test_onlyAnOfficerDecidesAnythingAlone() public {
-        bytes[7] memory calls = [
+        bytes[8] memory calls = [
+            abi.encodeCall(Fundings.releaseAndFinalize, (0, new eint[](0), new bytes[](0))),
             abi.encodeCall(Holds.hold, (new uint24[](0))),
             abi.encodeCall(Reserves.trimReserves, (new address[](0), new bytes[](0))),
             abi.encodeCall(Approvals.cancel, (0)),

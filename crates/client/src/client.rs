@@ -11,7 +11,7 @@ use veilpay_cipher::{InputContext, InputKey, PublicKeys};
 use veilpay_protocol::wire::Answer;
 use veilpay_protocol::{Handle, Input, Network, Operation, RequestId};
 
-use crate::freshness::refuse_stale_ledger;
+use crate::freshness::{AsOf, refuse_stale_ledger, until_final};
 use crate::gateways::Gateways;
 use crate::quota::Quotas;
 use crate::sitting::{Epoch, Sitting};
@@ -62,13 +62,38 @@ impl Client {
         Self::join(rpc, network.into(), Duration::MAX).await
     }
 
-    /// For a command, which shows the ledger's state as the present. It refuses an endpoint that has stopped, and never
-    /// waits longer than `timeout` for the ledger or the registrar.
+    /// For a command that acts on the ledger's state as the present. It refuses an endpoint that has stopped, and waits for
+    /// one that hears late of finality. It never waits longer than `timeout` for the ledger or the registrar.
     pub async fn connect_within(network: impl Into<Arc<Network>>, timeout: Duration) -> Result<Self, Error> {
+        let (client, as_of) = Self::connect_as_of(network, timeout).await?;
+        client.catch_up(as_of, timeout).await?;
+        Ok(client)
+    }
+
+    /// The same for one that only shows figures, and says as of when. It does not wait for finality.
+    pub async fn connect_as_of(
+        network: impl Into<Arc<Network>>,
+        timeout: Duration,
+    ) -> Result<(Self, AsOf), Error> {
         let network = network.into();
         let client = Self::join(Rpc::new(&network.ledger)?.within(timeout), network, timeout).await?;
-        refuse_stale_ledger(client.rpc(), &client.shared.gateways).await?;
-        Ok(client)
+        let final_elsewhere = refuse_stale_ledger(client.rpc(), &client.shared.gateways).await?;
+        let as_of = AsOf { final_elsewhere, ..client.as_of() };
+        Ok((client, as_of))
+    }
+
+    /// Waits until the endpoint holds final what was so elsewhere at `as_of`.
+    pub async fn catch_up(&self, as_of: AsOf, timeout: Duration) -> Result<AsOf, Error> {
+        if let Some(height) = as_of.final_elsewhere {
+            let wait = tokio::time::timeout(timeout, until_final(self.rpc(), height));
+            wait.await.map_err(|_| Error::LateFinality(height))??;
+        }
+        Ok(self.as_of())
+    }
+
+    fn as_of(&self) -> AsOf {
+        let block = self.rpc().known_final_header().expect("connecting has read it");
+        AsOf { block: block.number, time_s: block.timestamp, final_elsewhere: None }
     }
 
     async fn join(rpc: Rpc, network: Arc<Network>, timeout: Duration) -> Result<Self, Error> {

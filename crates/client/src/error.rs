@@ -22,6 +22,10 @@ pub enum Error {
     StillSearching,
     #[error("the request's block is not final yet; ask again shortly")]
     NotFinal,
+    #[error(
+        "the ledger's endpoint has not heard yet that block {0} is final; ask again later, or use another"
+    )]
+    LateFinality(u64),
     #[error("the operators are still computing; ask again later")]
     Computing,
     #[error("too few key nodes are answering; ask again once they are back")]
@@ -71,7 +75,7 @@ impl Error {
         use Error::*;
         match self {
             NotIncluded | NotFinal | Computing | TooFewKeyNodes | RateLimited | NoGateway | NotRecorded
-            | NoKey | StillSearching => true,
+            | NoKey | StillSearching | LateFinality(_) => true,
             Ledger(error) => error.is_transient(),
             UnverifiedNetwork(error) => !error.is_mismatch(),
             Denied

@@ -41,6 +41,7 @@ pub use client::{Client, EncryptedInput};
 pub use collector::Opened;
 pub use decrypt::{Decrypt, Decrypted};
 pub use error::{Error, Waiting};
+pub use freshness::AsOf;
 pub use gateways::FIRST_TURN_TIMEOUT;
 pub use handles::ProvedCiphertext;
 pub use hedge::Hedge;

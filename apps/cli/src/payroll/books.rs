@@ -61,7 +61,7 @@ pub async fn totals(firm: &Firm<Native>, at: &AtFirm, which: &Selection, output:
     let is_unseen = |(number, run): &(u32, Run)| {
         found.runs.iter().all(|(it, seen)| it != number || seen.books != run.books)
     };
-    output.result(&Totals {
+    output.figures(&Totals {
         run,
         period: found.period,
         workers_paid,
@@ -98,7 +98,7 @@ impl Office<'_> {
     pub async fn debt(&self, worker: Address) -> Result<()> {
         self.refuse_former_staff(worker).await?;
         let owed = self.employer.debt(worker).await?.ok_or(HostError::NoDebt(worker))?;
-        self.output.result(&Debt { worker, owed, treasury: self.employer.treasury().await? })
+        self.output.figures(&Debt { worker, owed, treasury: self.employer.treasury().await? })
     }
 
     pub async fn staff(&self, search: Option<&str>) -> Result<()> {
@@ -123,7 +123,7 @@ impl Office<'_> {
                 [json!(status), json!(it.is_employed.then_some(salary)), json!(limit)],
             );
         }
-        self.output.result(&table)
+        self.output.figures(&table)
     }
 
     pub async fn register(&self, which: &Selection) -> Result<()> {
@@ -144,7 +144,7 @@ impl Office<'_> {
             let (name, gross) = (plain(&it.name), it.lines.gross);
             self.output.warn(format!("reversed, and in no total: {gross} gross to {} {name}", it.worker));
         }
-        self.output.result(&table)
+        self.output.figures(&table)
     }
 
     /// For after sums were read. Pay that is due neither before nor after that is paid, if they have it.
@@ -190,5 +190,5 @@ pub fn show_years(years: Vec<YearLine>, output: Output) -> Result<()> {
             shown(it.lines).enumerate().map(|(index, (_, amount))| json!((index < known).then_some(amount)));
         table.push(&it.name, it.worker, cells);
     }
-    output.result(&table)
+    output.figures(&table)
 }

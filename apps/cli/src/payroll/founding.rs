@@ -17,7 +17,8 @@ use super::{
 use crate::{exit::Exit, output::Output};
 
 pub async fn run(command: &Command, output: Output) -> Result<()> {
-    let Command::Create { year, name, token, books_only, rates, payees, spare, reference, party } = command else {
+    let Command::Create { year, name, token, books_only, rates, payees, spare, reference, party } = command
+    else {
         unreachable!("every other command names its firm")
     };
     let (rates, reference, client) = (rates.check()?, &reference.reference, party.client().await?);

@@ -38,6 +38,9 @@ use crate::{exit::Exit, output::Output};
 pub async fn run(command: Command, output: Output) -> Result<()> {
     let Some(at) = command.at() else { return founding::run(&command, output).await };
     command.check_files()?;
+    if command.only_shows() {
+        at.party.timeout.skip_catching_up();
+    }
     outsiders::refuse_public_reader(&command, at)?;
     match at.firm().await? {
         Some(firm) => at.party.conclude(run_at(firm, &command, at, output).await),
@@ -54,7 +57,7 @@ async fn run_at(firm: Firm<Native>, command: &Command, at: &party::AtFirm, outpu
         Command::Create { .. } | Command::Move { .. } => {
             Err(Exit::BadInput.because("only a firm of the first release needs to move"))
         }
-        Command::Show { .. } => output.result(&Summary::of(&firm).await?),
+        Command::Show { .. } => output.figures(&Summary::of(&firm).await?),
         Command::Totals { which, .. } => books::totals(&firm, at, which, output).await,
         Command::Taxes { worker, year, .. } => outsiders::taxes(&firm, at, *worker, year.year, output).await,
         Command::Treasury { .. } => {
@@ -139,6 +142,19 @@ async fn change_at(office: &Office<'_>, change: &Change) -> Result<()> {
 }
 
 impl Command {
+    fn only_shows(&self) -> bool {
+        use NewCommand::{Register, Staff, Statements};
+        matches!(
+            self,
+            Self::Show { .. }
+                | Self::Treasury { .. }
+                | Self::Totals { .. }
+                | Self::Taxes { .. }
+                | Self::Debt { .. }
+                | Self::New(Staff { .. } | Register { .. } | Statements { .. })
+        )
+    }
+
     fn only_checks(&self) -> bool {
         match self {
             Self::Hire { review, quota, .. } | Self::Pay { review, quota, .. } => {

@@ -30,7 +30,7 @@ impl Office<'_> {
         }
         let Funds { treasury, set_aside, withdrawing } = self.employer.funds().await?;
         let set_aside = (!self.summary.token.is_zero()).then_some(set_aside);
-        self.output.result(&Treasury { treasury, set_aside, withdrawing })
+        self.output.figures(&Treasury { treasury, set_aside, withdrawing })
     }
 
     pub async fn warn_of_withdrawal(&self) -> Result<()> {

@@ -57,14 +57,14 @@ pub async fn taxes(
     let own = match (firm.taxes(host.actor(), worker, year).await, before) {
         (Err(Error::NotDisclosed), Some(before)) => {
             let since = labelled(firm.first_run_in(worker, year).await?).await?;
-            return output.result(&Taxes { outdated_by_run: before.outdated_by_run.or(since), ..before });
+            return output.figures(&Taxes { outdated_by_run: before.outdated_by_run.or(since), ..before });
         }
         (own, _) => advise_if_denied(own, &advice)?,
     };
     let granted = host.client().rpc().final_header(own.block).await.map_err(old::Error::from)?;
     let sum = |own: Micros, part: fn(Taxes) -> Micros| Micros(own.0 + before.map_or(0, |it| part(it).0));
     let outdated_by_run = before.and_then(|it| it.outdated_by_run).or(labelled(own.outdated_by).await?);
-    output.result(&Taxes {
+    output.figures(&Taxes {
         worker,
         year,
         as_of: Timestamp::from_second(granted.timestamp.try_into()?)?,

@@ -30,7 +30,7 @@ pub struct Party {
     #[command(flatten)]
     pub network: NetworkArg,
     #[command(flatten)]
-    timeout: TimeoutArg,
+    pub timeout: TimeoutArg,
     /// Set by the commands that take one.
     #[arg(skip)]
     pub payer: Option<PathBuf>,

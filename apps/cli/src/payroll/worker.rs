@@ -139,6 +139,7 @@ async fn employer_of(firm: &Firm<Native>) -> Result<Address> {
 }
 
 pub async fn payslip(mut args: PayslipArgs, output: Output) -> Result<()> {
+    args.who.at.party.timeout.skip_catching_up();
     args.who.host().await?.read_one_block();
     let (firm, at) = (args.who.firm().await?, &args.who.at);
     match firm {
@@ -228,6 +229,9 @@ async fn open_payslip(
 }
 
 pub async fn advance(mut args: AdvanceArgs, output: Output) -> Result<()> {
+    if args.amount.is_none() {
+        args.who.at.party.timeout.skip_catching_up();
+    }
     let (firm, at) = (args.who.firm().await?, &args.who.at);
     match firm {
         Some(firm) => at.party.conclude(draw(&firm, &args, output).await),

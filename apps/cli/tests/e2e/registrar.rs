@@ -109,15 +109,15 @@ async fn a_firm_gets_a_quota_once_and_it_covers_what_it_can_of_a_run_and_of_what
     run(dir, &format!("quota set {boss} --capacity 9 --refill 9 --key boss.key"))
         .await
         .failed(4, "the registrar is");
+    // Only the first release's program hires and pays without opening anything.
+    let before =
+        async |line: &str| as_released(dir, &format!("{line} --key boss.key --network network.toml")).await;
+    let old = before(create.split(" --key").next().unwrap()).await["payroll"].as_str().unwrap().to_owned();
     set("--capacity 0 --refill 0").await;
 
     // Without a quorum nothing is recorded, so the hiring is still owed for when the pay builds on it.
     let away = [NodeId::operator(0), NodeId::operator(1)];
     away.iter().for_each(|&operator| net.pause(operator).unwrap());
-    // Only the first release's program hires and pays without opening anything.
-    let before =
-        async |line: &str| as_released(dir, &format!("{line} --key boss.key --network network.toml")).await;
-    let old = before(create.split(" --key").next().unwrap()).await["payroll"].as_str().unwrap().to_owned();
     before(&format!("payroll hire staff.csv --payroll {old}")).await;
     set("--capacity 0.4 --refill 0").await;
     before(&format!("payroll pay staff.csv --run 1 --payroll {old}")).await;
@@ -136,7 +136,8 @@ async fn a_firm_gets_a_quota_once_and_it_covers_what_it_can_of_a_run_and_of_what
         assert_eq!(payslip["amounts"]["net"], net_pay);
     }
 
-    let hire = format!("payroll hire staff.csv --ignore bonus --payroll {payroll} --key boss.key --check-quota");
+    let hire =
+        format!("payroll hire staff.csv --ignore bonus --payroll {payroll} --key boss.key --check-quota");
     assert_ne!(run(dir, &hire).await.succeeded(), "The quota covers this.\n");
     run(dir, &format!("quota prices --add 1 --mul 2 --input 3 {AS_REGISTRAR}")).await.succeeded();
     assert_eq!(run(dir, &hire).await.succeeded(), "The quota covers this.\n");

@@ -65,7 +65,7 @@ async fn money_moves_once_however_often_a_command_is_repeated() {
     .await;
 
     let first = run_on(&office, "lossy.toml", "boss", "payroll fund 100000").await;
-    office.run("boss", "payroll fund 100000").await.failed(3, "--reference");
+    office.run("boss", "payroll fund 100000").await.failed(3, "reference");
     office.run("boss", "payroll hire staff.csv").await.succeeded();
     office.run("boss", "payroll pay staff.csv --run 1 --period 2027-01").await.succeeded();
     assert_eq!(office.run("boss", "payroll totals").await.json()["treasury"], "98000.00");
@@ -82,21 +82,17 @@ async fn money_moves_once_however_often_a_command_is_repeated() {
         0 => assert_eq!(refused.json()["headroom"], "500.00"),
         _ => refused.failed(3, "it is done"),
     }
-    assert_eq!(
-        office.run("ann", "advance 300 --reference rent").await.json(),
-        json!({ "employer": office.party("boss"), "drawn": "300.00", "when": "now", "headroom": "200.00" })
-    );
-    office.run("ann", "advance 300").await.failed(3, "--reference");
-    assert_eq!(
-        office.run("ann", "advance 300 --reference rent").await.json(),
-        json!({ "employer": office.party("boss"), "drawn": "300.00", "when": "before", "headroom": "200.00" })
-    );
+    let shown = office.run("ann", "advance 300 --reference rent").await.json();
+    assert_eq!(["drawn", "when", "headroom"].map(|it| &shown[it]), ["300.00", "now", "200.00"]);
+    office.run("ann", "advance 300").await.failed(3, "reference");
+    let shown = office.run("ann", "advance 300 --reference rent").await.json();
+    assert_eq!(["drawn", "when", "headroom"].map(|it| &shown[it]), ["300.00", "before", "200.00"]);
     office.run("boss", "payroll pay staff.csv --run 2 --period 2027-02").await.succeeded();
     assert_eq!(office.run("boss", "payroll totals").await.json()["treasury"], "196000.00");
 
     // Once a pay has followed, the same words may as well mean next month's money.
-    office.run("ann", "advance 300").await.failed(3, "--reference");
-    office.run("boss", "payroll fund 100000").await.failed(3, "--reference");
+    office.run("ann", "advance 300").await.failed(3, "reference");
+    office.run("boss", "payroll fund 100000").await.failed(3, "reference");
     assert_eq!(office.run("boss", second).await.json()["when"], "before");
     assert_eq!(office.run("ann", "advance").await.json()["headroom"], "800.00");
 
@@ -130,7 +126,7 @@ async fn a_repeated_command_says_that_it_is_done_and_changes_nothing() {
     office.run("boss", "payroll hire staff.csv").await.succeeded();
     office.run("boss", "payroll fund 5000 --restart").await.succeeded();
     office.run("boss", "payroll pay staff.csv --run 1 --period 2027-01").await.succeeded();
-    office.run("boss", "payroll fund 5000 --restart").await.failed(3, "nothing was sent");
+    office.run("boss", "payroll fund 5000 --restart").await.failed(3, "took effect in block");
     office.run("boss", "payroll pay staff.csv --run 2 --period 2027-02").await.succeeded();
     assert_eq!(office.run("boss", "payroll totals").await.json()["treasury"], "3000.00");
     for change in [format!("payroll dismiss {ann}"), "payroll year 2028".into()] {
@@ -241,7 +237,7 @@ async fn office_with_reorganizations() -> Office {
 async fn deposits_once_after_a_dropped_try(drops_at: Moment, refill: Option<&str>) {
     let (office, fund) = (office_with_reorganizations().await, "payroll fund 100000 --reference march");
     let first = held_up::<Contract::executeCall>(&office, "boss", fund).await;
-    let refill = refill.map(|year| held_up::<Contract::executeCall>(&office, "boss", year));
+    let refill = refill.map(|line| held_up::<Contract::revokeAccessCall>(&office, "boss", line));
     race(&office, first, estimates, drops_at, OptionFuture::from(refill).await).await;
     run_on(&office, "racing.toml", "boss", fund).await.succeeded();
     assert_eq!(office.run("boss", "payroll treasury").await.json()["treasury"], "100000.00");
@@ -271,7 +267,7 @@ async fn a_deposit_is_not_refused_as_done_by_a_block_that_is_dropped_at_once() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_deposit_is_not_refused_as_done_by_a_dropped_block_whose_nonce_is_used_again() {
-    deposits_once_after_a_dropped_try(waits, Some("payroll year 2028")).await;
+    deposits_once_after_a_dropped_try(waits, Some(&format!("payroll revoke {}", Office::worker(1)))).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

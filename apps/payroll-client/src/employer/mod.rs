@@ -54,7 +54,8 @@ pub use self::{
 };
 use crate::{
     Error, Firm, Founding, Host, Intent, Job, Message, Names, Prepared, Progress, Proposal, abi::Contract,
-    approval::Tree, bindings::Digest, lineage::Lineage, message::PayrollOffice, secret::Secret,
+    approval::Tree, bindings::Digest, lineage::Lineage, message::PayrollOffice, overtaken::unless_done,
+    secret::Secret,
 };
 
 /// A firm, for one of its officers. The host must send from an officer's key, which may be the reader.
@@ -87,9 +88,14 @@ impl<H: Host> Employer<H> {
         // Sent even if the firm exists, because that creation may not be final.
         host.send(host.network().app_registry, creation, None).await?;
         let employer = Self::new(Firm::open(host, address).await?);
-        if !employer.has_secret().await? {
-            employer.apply(&Job::Name(name.into()), |_| ()).await?;
-        } else {
+        let has_named = match employer.has_secret().await? {
+            true => false,
+            false => {
+                let instead = async { Ok(employer.has_secret().await?.then_some(false)) };
+                unless_done(employer.apply(&Job::Name(name.into()), |_| ()).await, instead).await?
+            }
+        };
+        if !has_named {
             // The other may not have been final at the first look.
             Self::refuse_twin(&employer.firm.host, founding, name).await?;
         }

@@ -1,9 +1,15 @@
+import type { AsOf } from '@veilpay/sdk'
 import { getAddress } from 'viem'
+import { Dated } from '../ui/Dated.tsx'
 import { Notice } from '../ui/parts.tsx'
 import type { Summary } from './types.ts'
 
 /** Anyone can create a genuine firm and hire anyone, so every page says whose it is. */
-export function Origin({ summary: { employer, predecessor, is_moving } }: { summary: Summary }) {
+export function Origin({
+  summary: { employer, predecessor, is_moving, asOf },
+}: {
+  summary: Summary & { asOf: AsOf }
+}) {
   return (
     <>
       <p class="muted">
@@ -16,6 +22,7 @@ export function Origin({ summary: { employer, predecessor, is_moving } }: { summ
           </>
         )}
       </p>
+      <Dated asOf={asOf} />
       {is_moving && (
         <Notice tone="warn">This firm has not finished moving, and cannot pay yet.</Notice>
       )}

@@ -8,6 +8,7 @@ import {
   getNewestBlock,
   type Handle,
   uniqueSuffix,
+  untilCaughtUp,
   untilFound,
 } from '@veilpay/sdk'
 import {
@@ -129,6 +130,7 @@ export function hostOf(keys: Keys, watch: Watch = {}) {
     const isOurs = named.input === input && named.to && isAddressEqual(named.to, to)
     return isOurs ? receipt : unknown(new Error('the relayer named another transaction'))
   }
+  const caughtUp = () => untilCaughtUp(ledger, errand.stop)
   const view = (to: Address, calls: Hex[], from?: Address) =>
     callAt(
       ledger,
@@ -157,7 +159,8 @@ export function hostOf(keys: Keys, watch: Watch = {}) {
   }
   const later = {
     ...keys.predecessor,
-    now: async () => Number(await getLedgerTime(ledger)),
+    // Each job asks before it looks at the firm, and must not find done what has been undone since.
+    now: async () => Number(await caughtUp().then(() => getLedgerTime(ledger))),
     finalityS: () => getFinalityS(ledger),
     // A transaction that asks for a whole block waits for an empty one.
     mostGas: async () => Math.min(2 ** 24, Number(((await ledger.getBlock()).gasLimit / 4n) * 3n)),
@@ -197,6 +200,7 @@ export function hostOf(keys: Keys, watch: Watch = {}) {
         return receipt.logs
       }),
     async send(to: Address, data: Hex, gas: number | null) {
+      await caughtUp()
       const transaction = { to, data, gas: gas === null ? undefined : BigInt(gas) }
       const receipt = await (sender?.send(transaction, errand) ??
         (isRelayed ? sendByRelayer : sendByWallet)(transaction))

@@ -5,6 +5,7 @@ import { getAddress, isAddressEqual } from 'viem'
 import { plural } from '../format.ts'
 import type { Session } from '../session.ts'
 import { POLL_MS } from '../site.ts'
+import { Dated, dated } from '../ui/Dated.tsx'
 import { usePoll } from '../ui/hooks.ts'
 import { Badge, Card, Failure, Notice } from '../ui/parts.tsx'
 import { useVault } from '../ui/vault.ts'
@@ -18,7 +19,7 @@ import { TreasuryCard } from './TreasuryCard.tsx'
 
 export function OldOfficePage({ session }: { session: Session }) {
   const read = useMemo(() => followFirm(session), [session])
-  const { data: firm, error, refresh } = usePoll(read, POLL_MS, [read])
+  const { data: firm, error, refresh } = usePoll(() => dated(session, read), POLL_MS, [read])
   const vault = useVault()
 
   if (!firm) return error ? <Failure error={error} /> : <p class="muted">Reading the ledger…</p>
@@ -28,6 +29,7 @@ export function OldOfficePage({ session }: { session: Session }) {
   if (!isAddressEqual(firm.employer, session.address)) {
     return (
       <>
+        <Dated asOf={firm.asOf} />
         <Failure error={error} />
         <Notice tone="info">
           You are not this firm's employer. You can open the totals of a run only while the employer
@@ -39,10 +41,11 @@ export function OldOfficePage({ session }: { session: Session }) {
   }
   return (
     <>
+      <Dated asOf={firm.asOf} />
       <Failure error={error} />
       <Notice tone="info">
-        This is a firm of the first release. To pay on this page again, move it, here or with{' '}
-        <code>veilpay payroll move</code>. Until then, the command line can go on running it.
+        This is a firm of the first release, which can only be read, settled and moved. Move it here
+        or with <code>veilpay payroll move</code>.
       </Notice>
       <div class="columns">
         <div class="stack">

@@ -5,6 +5,7 @@ import { isSet } from '../payroll/contract.ts'
 import { historyOf } from '../payroll/disclosures.ts'
 import type { Session } from '../session.ts'
 import { POLL_MS } from '../site.ts'
+import { Dated, dated } from '../ui/Dated.tsx'
 import { usePoll } from '../ui/hooks.ts'
 import { Failure, Notice } from '../ui/parts.tsx'
 import { ReadersCard } from '../ui/ReadersCard.tsx'
@@ -18,7 +19,10 @@ const PAYSLIPS_PER_STEP = 12
 export function OldPayPage({ session }: { session: Session }) {
   const read = useMemo(() => followWorker(session), [session])
   const [wanted, setWanted] = useState(1)
-  const { data: worker, error } = usePoll(() => read(wanted), 2 * POLL_MS, [read, wanted])
+  const { data: worker, error } = usePoll(() => dated(session, () => read(wanted)), 2 * POLL_MS, [
+    read,
+    wanted,
+  ])
   const vault = useVault()
 
   if (error && !(worker && isSet(worker.salary))) return <Failure error={error} />
@@ -32,6 +36,7 @@ export function OldPayPage({ session }: { session: Session }) {
   }
   return (
     <>
+      <Dated asOf={worker.asOf} />
       <Failure error={error} />
       <p class="in-print">To print a payslip, first press “Full payslip”.</p>
       <div class="columns private">

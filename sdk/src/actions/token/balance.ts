@@ -13,6 +13,7 @@ import { readContract } from 'viem/actions'
 import { tokenAbi } from '../../artifacts.ts'
 import { getNewestBlock, untilFound } from '../../blocks.ts'
 import type { Context } from '../../context.ts'
+import type { AsOf } from '../../freshness.ts'
 import type { Wait, WaitOptions } from '../../gateway/wait.ts'
 import type { Handle } from '../../handle.ts'
 import { sum } from '../../lists.ts'
@@ -30,14 +31,16 @@ export type TokenBalanceParameters = WaitOptions &
     reader?: Account
     /** More values that the token has granted, to open under the same signature. `onValues` gets them. */
     alongside?: readonly Handle[]
+    /** Is told as of when the balance holds. Without it, an endpoint that hears late of finality is waited for. */
+    onAsOf?: (asOf: AsOf) => void
   }
 
 export async function getTokenBalance(
   context: Context,
-  { token, reader, alongside = [], onValues }: TokenBalanceParameters,
+  { token, reader, alongside = [], onValues, onAsOf }: TokenBalanceParameters,
   wait: Wait,
 ): Promise<bigint> {
-  await untilItIsFinal(context, token, wait)
+  await untilItIsFinal(context, token, wait, onAsOf)
   const { available, pending } = await wait.forLedger(() => finalState(context, token))
   const held = [...available, ...pending.credits]
   if (reader || held.length > 0) await wait.forLedger(() => checkReader(context, token, reader))

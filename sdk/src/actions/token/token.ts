@@ -10,7 +10,7 @@ import { readLasting, readNewest } from '../../blocks.ts'
 import type { Context } from '../../context.ts'
 import { TokenRefusedError, UnverifiedAppError } from '../../errors.ts'
 import { untilHeadIsFinal } from '../../finality.ts'
-import { refuseStaleLedger } from '../../freshness.ts'
+import { type AsOf, getAsOf, untilCaughtUp } from '../../freshness.ts'
 import type { Wait } from '../../gateway/wait.ts'
 import { codeHashOf, codeName } from '../../platform.ts'
 import { isRevert } from '../../verdict.ts'
@@ -48,8 +48,15 @@ export async function verifyToken(
 }
 
 /** A token that was only just created is in no final block yet. */
-export async function untilItIsFinal({ ledger, network }: Context, { address }: Token, wait: Wait) {
-  await wait.forLedger(() => refuseStaleLedger(ledger, network))
+export async function untilItIsFinal(
+  { ledger, network }: Context,
+  { address }: Token,
+  wait: Wait,
+  onAsOf?: (asOf: AsOf) => void,
+) {
+  const asOf = await wait.forLedger(() => getAsOf(ledger, network))
+  if (onAsOf) onAsOf(asOf)
+  else if (asOf.finalElsewhere) await wait.forChain(untilCaughtUp(ledger, wait.signal))
   const code = () =>
     readNewest(ledger, 'finalized', (block) => getCode(ledger, { address, ...block }))
   while (!(await wait.forLedger(code))) await wait.until(untilHeadIsFinal(ledger, wait.signal))

@@ -40,10 +40,10 @@ pub async fn run(command: &Command, at: &AtFirm, output: Output) -> Result<()> {
             let bonuses = earlier::bonuses(&employer()?, old_files).await?;
             show_years(old.years(year.at(&firm).await?, &bonuses).await?, output)
         }
-        Command::Show { .. } => output.result(&firm.summary().await?),
+        Command::Show { .. } => output.figures(&firm.summary().await?),
         Command::Treasury { .. } => {
             let treasury = employer()?.treasury().await?;
-            output.result(&Treasury { treasury, set_aside: None, withdrawing: None })
+            output.figures(&Treasury { treasury, set_aside: None, withdrawing: None })
         }
         Command::Pay { file, run, period, off_cycle, hold: false, review, quota, .. }
             if off_cycle.off_cycle.is_none() && !quota.check_quota =>
@@ -67,11 +67,11 @@ pub async fn run(command: &Command, at: &AtFirm, output: Output) -> Result<()> {
             let advice =
                 format!("the employer has not granted this worker's {year} (`veilpay payroll grant-tax`)");
             output.progress("Asking the key nodes, who answer once the request is final");
-            output.result(&advise_if_denied(firm.taxes(&identity, *worker, year).await, &advice)?)
+            output.figures(&advise_if_denied(firm.taxes(&identity, *worker, year).await, &advice)?)
         }
         Command::Debt { worker, .. } => {
             output.progress("Asking the key nodes, who answer once the request is final");
-            output.result(&employer()?.debt(*worker).await?)
+            output.figures(&employer()?.debt(*worker).await?)
         }
         Command::Change(change) => output.result(&Done::new(apply(&employer()?, change, at, output).await?)),
         _ => Err(needs_move()),
@@ -81,7 +81,7 @@ pub async fn run(command: &Command, at: &AtFirm, output: Output) -> Result<()> {
 pub async fn totals(firm: &Firm, party: &Party, run: Option<u32>, output: Output) -> Result<()> {
     output.progress("Asking the key nodes, who answer once the request is final");
     let advice = "the employer has not granted this run (`veilpay payroll grant-auditor`)";
-    output.result(&advise_if_denied(firm.totals(&*party.identity()?, run).await, advice)?)
+    output.figures(&advise_if_denied(firm.totals(&*party.identity()?, run).await, advice)?)
 }
 
 async fn apply(employer: &Employer, change: &Change, at: &AtFirm, output: Output) -> Result<String> {

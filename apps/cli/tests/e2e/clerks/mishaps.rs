@@ -141,14 +141,32 @@ async fn a_poor_endpoint_gives_the_present_figures_or_none_and_holds_no_command_
         office.net.rpc().request("eth_getBlockByNumber", json!(["finalized", false])).await.unwrap();
     old["timestamp"] = json!("0x1");
     office.run("boss", "payroll release").await.succeeded();
-    route(&office, "stopped.toml", move |method, params| match method {
-        "eth_getBlockByNumber" if params[0] == "finalized" => Handling::Answer(old.clone()),
-        // The ledger has dropped that block's state by now.
-        "eth_call" | "eth_getCode" => Handling::ForwardAs(json!([params[0], "finalized"])),
-        _ => Handling::Forward,
-    })
-    .await;
+    let (block, head) = (old["number"].clone(), old.clone());
+    for (name, head) in [("late.toml", None), ("stopped.toml", Some(head))] {
+        let old = old.clone();
+        route(&office, name, move |method, params| match (method, &head) {
+            ("eth_getBlockByNumber", _) if params[0] == "finalized" => Handling::Answer(old.clone()),
+            ("eth_getBlockByNumber", Some(head)) if params[0] == "latest" => Handling::Answer(head.clone()),
+            // The ledger has dropped that block's state by now.
+            ("eth_call" | "eth_getCode", _) => Handling::ForwardAs(json!([params[0], "finalized"])),
+            _ => Handling::Forward,
+        })
+        .await;
+    }
     run_on(&office, "stopped.toml", "boss", "payroll treasury").await.failed(6, "its endpoint is behind");
+    // One that has the blocks, and has not heard that they are final, is read as of then. Nothing is decided on it.
+    let late = run_on(&office, "late.toml", "boss", "payroll treasury").await;
+    assert!(late.stderr.contains("has heard so only of block"), "{late:?}");
+    let late = late.json();
+    assert_eq!(json!(format!("{:#x}", late["as_of_block"].as_u64().unwrap())), block);
+    assert_eq!(late["as_of_time"], "1970-01-01T00:00:01Z");
+    run_on(&office, "late.toml", "boss", "payroll release --timeout 2").await.failed(5, "has not heard yet");
+    for (party, line) in [("boss", "payroll staff"), ("boss", "payroll totals"), ("ann", "payslip")] {
+        let ran = veilpay(office.dir.path(), &office.line(party, line)).await;
+        assert!(format!("{}{}", ran.stdout, ran.stderr).contains("As of block"), "{ran:?}");
+        let shown = office.run(party, line).await.json();
+        assert!(shown.get(0).unwrap_or(&shown)["as_of_block"].as_u64() > late["as_of_block"].as_u64());
+    }
 
     let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (url, network) = (format!("http://{}", silent.local_addr().unwrap()), office.net.network().as_ref());
