@@ -16,7 +16,7 @@ Only a firm with a token reads the books, which is why only those runs showed it
 
 All three need a slow machine or a fault to fall between two calls. The funding is then tried again, and all 120 of that run were funded.
 
-**Fix.** A funding's read runs on a task of its own, to its end, whether or not its caller still waits. The report counts those as `funding.reads_given_up`. The checker is unchanged.
+**Fix.** A funding's read runs on a task of its own, to its end, whether or not its caller still waits. The report counts those as `funding.reads_given_up`. The checker is unchanged, and somebody who did not write the change has checked that it is as strict as before.
 
 | Option | Verdict |
 |---|---|

@@ -168,8 +168,8 @@ impl LoadContext {
                 biased;
                 value = &mut read => drop(caller.send(value)),
                 () = caller.closed() => {
-                    tracing::debug!("a caller has given its read up");
-                    ctx.reads_given_up.fetch_add(1, Relaxed);
+                    // When the load ends, every caller does.
+                    ctx.reads_given_up.fetch_add((!ctx.is_closed()).into(), Relaxed);
                     read.await;
                 }
             }

@@ -18,7 +18,7 @@ use std::{
 use anyhow::Result;
 use parking_lot::Mutex;
 use tokio::{
-    runtime::Handle,
+    runtime::{Builder, Handle},
     sync::mpsc,
     time::{Instant, sleep_until},
 };
@@ -28,6 +28,8 @@ use super::namespace::{MTU_WITHIN_A_REGION, Site};
 
 /// A packet that would wait longer for its machine's cap is dropped, as by a router whose buffer is full.
 const LONGEST_QUEUE: Duration = Duration::from_millis(100);
+const NICENESS: i32 = -20;
+const TIMER_THREADS: usize = 4;
 const TCP: u8 = 6;
 
 /// Each machine's packets are carried until its namespace ends.
@@ -59,10 +61,8 @@ impl Links {
         };
         let machines = devices.into_iter().map(machine).collect();
         let wan = Arc::new(Wan { machines, regions, records_port, is_impaired: AtomicBool::new(false) });
-        for from in wan.machines.values() {
-            let (wan, from, timers) = (wan.clone(), from.clone(), Handle::current());
-            thread::Builder::new().name("links".into()).spawn(move || wan.carry(&from, &timers))?;
-        }
+        let carrier = wan.clone();
+        thread::Builder::new().name("links".into()).spawn(move || carrier.carry_all())?;
         Ok(Self { wan })
     }
 
@@ -73,6 +73,18 @@ impl Links {
 }
 
 impl Wan {
+    fn carry_all(&self) {
+        // Real links do not wait for a core. Threads inherit this. Without the right to it, the probes show the cost.
+        let _ = rustix::process::setpriority_process(None, NICENESS);
+        let timers = Builder::new_multi_thread().worker_threads(TIMER_THREADS).enable_time().build();
+        let timers = timers.expect("a few threads can be started");
+        thread::scope(|scope| {
+            for from in self.machines.values() {
+                scope.spawn(|| self.carry(from, timers.handle()));
+            }
+        });
+    }
+
     /// Carries all that one machine sends.
     fn carry(&self, from: &Machine, timers: &Handle) {
         let (mut buffer, mut in_flight) = (vec![0; MTU_WITHIN_A_REGION.into()], HashMap::new());

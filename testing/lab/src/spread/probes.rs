@@ -116,6 +116,9 @@ impl Probes {
 
 impl Shared {
     fn listen(&self) {
+        // A wait for a core is no part of a round trip. On Linux this is the thread's own priority, and needs rights.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::process::setpriority_process(None, -20);
         let mut probe = [0; 10];
         loop {
             let Ok((10, from)) = self.socket.recv_from(&mut probe) else { continue };
