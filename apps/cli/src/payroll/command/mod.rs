@@ -42,7 +42,7 @@ pub enum Command {
         #[command(flatten)]
         payees: PayeeArgs,
         /// Another key or a wallet, which can take the firm and your tokens over if your key is lost
-        #[arg(long, value_name = "ADDRESS", value_parser = crate::money_arg::recipient, conflicts_with = "first_release")]
+        #[arg(long, value_name = "ADDRESS", value_parser = crate::money_arg::recipient)]
         spare: Option<Address>,
         #[command(flatten)]
         reference: ReferenceArg,
