@@ -307,3 +307,22 @@ tests:
         exp_samples:
           - { labels: '{alertname="OperatorVotedWrongly"}', value: 1 }
           - { labels: '{alertname="OperatorSignedWrongCheckpoint"}', value: 1 }
+
+  - name: one missing witness is a ticket, and finality that is held back pages
+    interval: 1m
+    input_series:
+      - { series: 'ledger_witnesses_missing{instance="ledger"}', values: "0 1x4 2x3" }
+      - { series: 'ledger_held_back_blocks{instance="ledger"}', values: "0x5 54+60x3" }
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: LedgerWitnessMissing
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: ledger }
+            exp_annotations: { summary: "ledger lacks 1 of its witnesses. Without two, nothing becomes final." }
+      - { eval_time: 4m, alertname: LedgerFinalityHeldBack }
+      - eval_time: 8m
+        alertname: LedgerFinalityHeldBack
+        exp_alerts:
+          - exp_labels: { severity: page, instance: ledger }
+            exp_annotations:
+              summary: "ledger has blocks that wait for witnesses. Two of the three must answer. `veilpay status` names the others."

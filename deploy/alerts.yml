@@ -84,6 +84,18 @@ groups:
         labels: { severity: page }
         annotations:
           summary: No operator has seen a block become final for a minute, or for 15 on a ledger that finalizes seldom.
+      - alert: LedgerFinalityHeldBack
+        expr: ledger_held_back_blocks > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has blocks that wait for witnesses. Two of the three must answer. `veilpay status` names the others."
+      - alert: LedgerWitnessMissing
+        expr: ledger_witnesses_missing > 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} lacks {{ $value }} of its witnesses. Without two, nothing becomes final."
       - alert: LedgerReplicaOutOfTouch
         expr: ledger_out_of_touch_seconds > 60
         labels: { severity: page }

@@ -51,7 +51,7 @@ funder=$("$veilpay" keygen funder.key --address)
 openssl rand -hex 32 >secret
 for seat in 0 1 2; do
     "$veilpay" ledger --data $seat --listen "127.0.0.1:${ports[seat]}" --fund "$funder" --block-ms 300 \
-        --replicas "$replicas" --seat $seat --secret-file secret 2>replica-$seat.log &
+        --replicas "$replicas" --seat $seat --secret-file secret --witness-beside witness 2>replica-$seat.log &
     pids+=($!)
 done
 export ETH_RPC_URL=http://127.0.0.1:${ports[0]}

@@ -94,7 +94,7 @@ def compare_receipts(payday: str, funder: str) -> None:
     raw = {it["hash"]: subprocess.check_output([*raw_of, it["hash"]], text=True).strip() for it in sent}
     url = f"http://127.0.0.1:{free_port()}"
     # On ethrex, no two blocks may have one timestamp.
-    options = f"--data bundled --listen {url[7:]} --chain-id {CHAIN_ID} --fund {funder} --block-ms 1200"
+    options = f"--data bundled --witness-beside witness --listen {url[7:]} --chain-id {CHAIN_ID} --fund {funder} --block-ms 1200"
     with subprocess.Popen([VEILPAY, "ledger", *options.split()], stderr=subprocess.DEVNULL) as bundled:
         try:
             eventually("the bundled ledger", lambda: call(url, "eth_chainId"))

@@ -12,7 +12,7 @@ trap 'stop' EXIT
 url() { echo "http://127.0.0.1:$((port + $1))"; }
 stop() { jobs -pr | xargs -r kill; wait; }
 # Takes a folder, a number for its port, and more options.
-start() { "$built/veilpay" ledger --data "$1" --listen "127.0.0.1:$((port + $2))" --fund "$(<funder)" "${@:3}" 2>>"$1.log" & }
+start() { "$built/veilpay" ledger --data "$1" --listen "127.0.0.1:$((port + $2))" --fund "$(<funder)" --witness-beside "$1/witness" "${@:3}" 2>>"$1.log" & }
 timed() {
     local began=$EPOCHREALTIME
     "${@:2}"
@@ -27,7 +27,7 @@ pay() {
 
 if [[ $1 == make ]]; then
     start new 0; ready 0; pay "on a new ledger, while making"; stop
-    "$built/veilpay" ledger restore --from new --data old --reached "$3" >/dev/null
+    "$built/veilpay" ledger restore --from new --data old --reached "$3" --witness-beside new/witness >/dev/null
     start old 0; timed "writing $3 idle blocks, and rebuilding the index" ready 0; stop
     "$built/examples/age" old/index old/padded "0x$(printf '8%.0s' {1..40})" "$4"
     rm -r new old/index; mv old/padded old/index
@@ -41,7 +41,7 @@ start old 0; timed ready ready 0; timed "all ranges checked after a further" che
 start old 0; timed "ready after that load" ready 0; stop
 
 # Replicas that have all lost their consensus logs go on from their blocks.
-rm old/blocks.end; mkdir old/raft; cp -r old twin; sync; echo "the secret of a measurement" >secret
+rm -r old/blocks.end old/blocks.witnessed old/witness; mkdir old/raft; cp -r old twin; sync; echo "the secret of a measurement" >secret
 seat=0
 for folder in old twin empty; do
     start $folder $seat --seat $seat --secret-file secret --replicas "$(url 0),$(url 1),$(url 2)"

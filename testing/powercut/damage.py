@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
 """Damages the files of a stopped ledger node at random, and starts it. Exits 1 if it then lacks final data in
 silence, answers wrongly, or stops without saying what to do. See README.md."""
-import argparse, collections, glob, os, pathlib, re, shutil, subprocess, sys, time
+import argparse, collections, contextlib, glob, os, pathlib, re, shutil, subprocess, sys, time
 
 from rig import COUNTER, SENDERS, Broken, Rig
 
 PAGE_BYTES = 4096
-ADVICE = ["delete blocks.end and index/", "from a backup", "on an empty folder"]
+ADVICE = ["move blocks.end away", "from a backup", "on an empty folder"]
 
 
 def copy(source, target):
@@ -75,7 +75,7 @@ def start_and_judge(rig, node, calls, answers, harms):
     """Only damage to the block log, or to the file that says how long it is, excuses a refusal or an error."""
     # A replica whose log is merely shorter has an older disk, and must start on it.
     is_shorter = lambda kind, way: len(rig.nodes) > 1 and kind == "blocks.log" and way in ["lost file", "lost tail"]
-    is_excused = any(kind.startswith("blocks.") and not is_shorter(kind, way) for kind, way, _ in harms)
+    is_excused = any(kind.startswith("blocks.") and kind != "blocks.witnessed" and not is_shorter(kind, way) for kind, way, _ in harms)
     log_bytes = list(map(read, segments(node.data)))
     for outcome in ["", "crashes once, then "]:
         goal = node.finalized + 2
@@ -153,7 +153,13 @@ with Rig(args.nodes, args.seed, slots=1_000, can_lose_power=False, noise_bytes=a
                 time.sleep(0.1)
                 copy(whole, node.data)
                 if args.nodes == 1:
-                    # What a lone node added meanwhile is gone with the damaged folder.
+                    # What a lone node added meanwhile is gone with the damaged folder, and its witnesses must forget that.
+                    with contextlib.suppress(FileNotFoundError):
+                        os.remove(f"{node.data}/blocks.witnessed")
+                    for witness in rig.witnesses:
+                        witness.kill()
+                        witness.disk.replace()
+                        witness.start()
                     rig.promised, rig.finalized, node.finalized = shown
                 node.start()
                 rig.advance(1)

@@ -18,7 +18,6 @@ mod restarts;
 mod sample;
 mod seat;
 mod status;
-mod testimony;
 mod timeout_arg;
 mod token;
 mod upgrade;

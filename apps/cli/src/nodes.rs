@@ -1,25 +1,20 @@
 //! The commands that are a node, and run until they are stopped.
 
-use std::{path::PathBuf, time::Duration};
+use std::path::PathBuf;
 
-use anyhow::{Context as _, Result};
+use anyhow::Result;
 use clap::{Args, Subcommand};
-use futures::future::OptionFuture;
-use veilpay_chain::Rpc;
-use veilpay_ledger::Certificates;
 use veilpay_localnet::Role;
-use veilpay_node::{BadConfig, CancellationToken, Context};
+use veilpay_node::{CancellationToken, Context};
 
 use crate::{
     exit::Exit,
     restarts::{is_of_the_machine, keep_running},
     seat,
-    testimony::Witness,
 };
 
 /// Many nodes may share a machine, and each role has threads of its own for heavy work.
 const IO_THREADS: usize = 4;
-const EXCHANGE_PATIENCE: Duration = Duration::from_secs(5);
 pub const LOG_FILTER: &str = "info,fjall=warn,lsm_tree=warn,openraft=off";
 
 #[derive(Subcommand)]
@@ -72,24 +67,7 @@ fn run_member(
             stop.cancelled().await;
             shutdown.cancel();
         });
-        // A client of its own, so that an endpoint which refuses these calls is not left for that.
-        let rpc = &Rpc::new(&context.ledger_url).context(BadConfig)?.with_timeout(EXCHANGE_PATIENCE);
-        let mut certificates = Certificates::open(&context.data_dir, |method, params| async move {
-            rpc.request(method, params).await.ok()
-        });
-        let mut witness = Witness::open(&context, rpc);
-        let ended = tokio::select! {
-            ended = seat::follow(context.clone(), role, run) => ended,
-            never = certificates.keep_exchanging() => match never {},
-            never = witness.keep_testifying(), if role == Role::Key => match never {},
-        };
-        if context.alarm().is_some() {
-            tokio::join!(
-                certificates.show(),
-                OptionFuture::from((role == Role::Key).then(|| witness.testify()))
-            );
-        }
-        ended
+        seat::follow(context, role, run).await
     })
 }
 

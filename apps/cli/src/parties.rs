@@ -13,7 +13,7 @@ use clap::Args;
 use serde::Serialize;
 use veilpay_chain::{Rpc, SendError, Sender, Tag, Watcher};
 use veilpay_localnet::deployment::{self, CommitteeFile, Deployment};
-use veilpay_node::{identity_file, network_file};
+use veilpay_node::{cleartext, identity_file, network_file};
 use veilpay_protocol::{Address, B256, Contracts, Identity, KeyNodeInfo};
 use veilpay_token::TestDollars;
 
@@ -25,7 +25,7 @@ use crate::{
 
 /// A billion, in the token's units.
 const TEST_DOLLARS: u64 = 1_000_000_000_000_000;
-/// The ledger itself follows a step of its clock of up to this much.
+/// A witness follows a step of its clock of up to this much.
 const MAX_AHEAD_S: u64 = 60;
 
 #[derive(Args)]
@@ -119,7 +119,7 @@ pub async fn deploy(args: DeployArgs, output: Output) -> Result<()> {
         let committee: CommitteeFile = toml::from_str(&text).with_context(|| format!("cannot use {name}"))?;
         let blank = committee.clone().on(&args.ledger, Deployment::default());
         blank.validate().with_context(|| format!("cannot use {name}"))?;
-        veilpay_node::cleartext::check_committees(&blank).with_context(|| format!("cannot use {name}"))?;
+        cleartext::check_committees(&blank).with_context(|| format!("cannot use {name}"))?;
         let is_dealing_key = |node: &&KeyNodeInfo| veilpay_cipher::DealingKey::is_usable(&node.sealing_key.0);
         if let Some(KeyNodeInfo { address, .. }) =
             committee.key_nodes.iter().find(|node| !is_dealing_key(node))
@@ -141,6 +141,7 @@ pub async fn deploy(args: DeployArgs, output: Output) -> Result<()> {
     let deployer = connect(&args.ledger, deployer).await?;
     veilpay_chain::check_fitness(deployer.rpc()).await.map_err(|error| Exit::BadInput.because(error))?;
     refuse_a_ledger_in_the_future(deployer.rpc()).await.map_err(|error| Exit::BadInput.because(error))?;
+    refuse_a_ledger_without_distant_witnesses(deployer.rpc()).await?;
     output.progress("Deploying, and waiting for finality");
     let advice = "No network file was written. Run the same command again; this try has cost only gas";
     let deployment =
@@ -151,7 +152,7 @@ pub async fn deploy(args: DeployArgs, output: Output) -> Result<()> {
     output.result(&Deployed { network_file: args.out, contracts: deployment.contracts, registrar })
 }
 
-/// At its first start, the bundled ledger has no clock to go by but its own. Other chains' blocks may run ahead by design.
+/// The bundled ledger's witnesses may all share one wrong clock. Other chains' blocks may run ahead by design.
 async fn refuse_a_ledger_in_the_future(rpc: &Rpc) -> Result<()> {
     let (Ok(head), Ok(true)) = tokio::join!(rpc.header(Tag::Head), rpc.tells_twins_apart()) else {
         return Ok(());
@@ -162,6 +163,21 @@ async fn refuse_a_ledger_in_the_future(rpc: &Rpc) -> Result<()> {
         "the ledger's newest block is {ahead_s} s ahead of this machine's clock, so nothing was deployed. Put the wrong \
          clock right. If that is the ledger's, its blocks keep their date: wait for it, or start a ledger in a new folder"
     );
+    Ok(())
+}
+
+/// A ledger behind a proxy cannot know that it serves other machines.
+async fn refuse_a_ledger_without_distant_witnesses(rpc: &Rpc) -> Result<()> {
+    if rpc.each_endpoint().iter().all(|it| cleartext::is_on_this_machine(it.url())) {
+        return Ok(());
+    }
+    let report = crate::status::witnesses(rpc).await.context("cannot ask the ledger for its witnesses");
+    if report.map_err(|error| Exit::Down.because(error))?.is_some_and(|it| it.on_this_machine) {
+        return Err(Exit::BadInput.because(
+            "this ledger's witnesses are on its own machine, so an old snapshot of that machine could replace final \
+             blocks. Nothing was deployed. Give it three on other machines, as docs/ledger.md describes",
+        ));
+    }
     Ok(())
 }
 

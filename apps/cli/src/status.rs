@@ -16,6 +16,7 @@ use veilpay_node::{Peer, PeerError, READY_FOR};
 use veilpay_protocol::Network;
 
 use crate::{exit::Exit, network_arg::NetworkArg, output::Output};
+pub use ledger::witnesses;
 use ledger::{Heights, heights, highest, runs_own_code, verify};
 
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -204,6 +205,9 @@ async fn survey(file: &Network, wait_s: u64) -> (Status, Result<()>) {
         (true, ..) => Ok(()),
         (_, false, _) => Err(Exit::Down.because("the network is not running")),
         _ if !has_ledger => Err(Exit::Down.because("the ledger does not answer; everything waits until it does")),
+        _ if status.ledger.as_ref().is_some_and(Heights::waits_for_witnesses) => {
+            Err(Exit::Down.because("too few witnesses answer the ledger; nothing becomes final until more do"))
+        }
         (.., false) => Err(Exit::Down.because("the ledger seals no blocks; everything waits until it does")),
         _ if !is_finalizing => Err(Exit::Down.because(format!(
             "no block became final in {wait_s} s, and new payslips wait for that; if this ledger takes longer, raise --wait"
@@ -306,7 +310,7 @@ impl Expected<'_> {
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.ledger {
-            Some(Heights { head, finalized, sealing, finalizing }) => {
+            Some(Heights { head, finalized, sealing, finalizing, .. }) => {
                 let stands = match (sealing, finalizing) {
                     (true, true) => "",
                     (true, false) => ", and finalizing nothing",
@@ -318,6 +322,7 @@ impl fmt::Display for Status {
         }
         writeln!(f, " ({})", self.ledger_url)?;
         write_those_that_stand_out(f, &self.replicas)?;
+        self.ledger.iter().try_for_each(|ledger| ledger.write_witnesses(f))?;
         let code = match self.runs_own_code {
             Some(true) => "this release's code",
             Some(false) => "another release's code (see `veilpay committee release`)",

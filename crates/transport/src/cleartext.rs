@@ -23,14 +23,19 @@ pub struct Exposed {
     host: String,
 }
 
-/// Fails unless `url` has TLS or stays on this machine. Of all names only `localhost` does, since DNS is not trusted.
+/// Fails unless `url` has TLS or stays on this machine.
 pub fn check(url: &Url, secret: &'static str) -> Result<(), Exposed> {
-    let host = url.host_str().unwrap_or_default();
-    let is_local = host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(is_private_link);
-    if is_local || matches!(url.scheme(), "https" | "wss" | "tls") || *IS_NETWORK_TRUSTED {
+    if is_on_this_machine(url) || matches!(url.scheme(), "https" | "wss" | "tls") || *IS_NETWORK_TRUSTED {
         return Ok(());
     }
-    Err(Exposed { secret, host: host.into() })
+    Err(Exposed { secret, host: url.host_str().unwrap_or_default().into() })
+}
+
+/// Whether `url` stays on this machine. Of all names only `localhost` does, since DNS is not trusted.
+pub fn is_on_this_machine(url: &Url) -> bool {
+    let host = url.host_str().unwrap_or_default();
+    let is_loopback = |ip: IpAddr| ip.to_canonical().is_loopback();
+    host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(is_loopback)
 }
 
 /// [`check`]s every URL to which nodes send their credentials. One that does not parse is never called.

@@ -1,15 +1,14 @@
 //! How a node is configured.
 
-use std::env;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::{NonZeroU8, NonZeroU32};
 use std::path::PathBuf;
-use std::sync::LazyLock;
 
 use alloy_primitives::Address;
-use clap::builder::{OsStr, Resettable};
 use clap::{Parser, value_parser};
 use reqwest::Url;
+
+use crate::WitnessOptions;
 
 const DEFAULT_BLOCK_MS: u64 = 1_000;
 const DEFAULT_BUFFERED_MB: u32 = 1_024;
@@ -25,10 +24,8 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     pub data: PathBuf,
 
-    /// Where a lone node notes how far it has got, so that it refuses an old copy of its folder. Keep it out of every
-    /// copy and snapshot of that folder.
-    #[arg(long, value_name = "DIR", default_value = Resettable::from(default_state_dir()))]
-    pub state_dir: Option<PathBuf>,
+    #[command(flatten)]
+    pub witness: WitnessOptions,
 
     /// Where to serve JSON-RPC, over HTTP and WebSocket.
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:8545")]
@@ -95,6 +92,7 @@ pub struct Args {
     /// Be a read-only copy of this ledger, whose genesis options it takes. Transactions are passed on to it.
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]
     #[arg(conflicts_with_all = ["replicas", "control", "genesis", "fund", "chain_id", "finality_depth"])]
+    #[arg(conflicts_with_all = ["witnesses", "witness_beside"])]
     pub mirror_of: Vec<Url>,
 
     /// How many transactions to run at once [default: one for each core, up to 16]
@@ -117,14 +115,6 @@ pub struct Args {
     pub buffered_mb: u32,
 }
 
-fn default_state_dir() -> Option<OsStr> {
-    static FOLDER: LazyLock<Option<PathBuf>> = LazyLock::new(|| {
-        let named = env::var_os("XDG_STATE_HOME").filter(|path| !path.is_empty()).map(PathBuf::from);
-        Some(named.or_else(|| Some(env::home_dir()?.join(".local/state")))?.join("veilpay"))
-    });
-    FOLDER.as_ref().map(|folder| folder.as_os_str().into())
-}
-
 impl Args {
     pub(crate) fn is_alone(&self) -> bool {
         self.replicas.is_empty() && self.mirror_of.is_empty()
@@ -140,11 +130,12 @@ impl Args {
         self.min_free_mb.saturating_mul(1 << 20)
     }
 
-    /// A lone node on a free loopback port, with every default. It keeps nothing outside its folder.
+    /// A lone node on a free loopback port, with every default. Even its witness is within its folder.
     pub fn local(data: impl Into<PathBuf>) -> Self {
+        let data = data.into();
         Self {
-            data: data.into(),
-            state_dir: None,
+            witness: WitnessOptions::beside(data.join("witness")),
+            data,
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
             tls_certificate: None,
             tls_key: None,

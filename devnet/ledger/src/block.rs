@@ -27,7 +27,7 @@ pub struct Stamp {
     /// How many blocks were sealed before this one, replaced ones included. Of two forks, the one with
     /// the higher sequence is the later.
     pub sequence: u64,
-    /// The height up to which the producer will never replace a block: the stored finalized height.
+    /// The newest block that is final once this one exists.
     pub floor: u64,
 }
 

@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::ErrorKind::{AlreadyExists, NotADirectory, PermissionDenied};
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,21 +20,17 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use veilpay_node::{Alarm, BadConfig, Limits, Server, TlsFiles};
 
 use crate::block::Block;
-use crate::certificates::Certifier;
-use crate::certificates::lineage::Lineage;
 use crate::chain::Chain;
 use crate::mirror::Mirror;
 use crate::node::Node;
 use crate::parts::Parts;
 use crate::producer::{self, Fate, Reorg};
 use crate::replica::{self, Replica};
-use crate::testimony::Testimonies;
+use crate::witness::{self, Links, Witnesses, is_witnessed};
 use crate::{Args, genesis, lanes, mending, rpc, store};
 
 /// How long a stopping node waits for its last blocks to be written, and then for its files to close.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
-/// If they run. A start must not depend on them.
-const KEY_NODES_CALL_WITHIN: Duration = Duration::from_secs(5);
 /// No call to the ledger waits for long, so no connection needs many at once.
 const MAX_STREAMS: u32 = 256;
 
@@ -93,7 +89,7 @@ fn check_options(args: &Args) -> anyhow::Result<(Block, Option<(u64, B256)>)> {
     Ok((genesis::block(args)?, replica::check_options(args)?))
 }
 
-/// Starts a node in this process. A lone node is ready when this returns. A replica or a mirror depends on others, so
+/// Starts a node in this process. A lone node is ready when this returns, which takes its witnesses. A replica or a mirror depends on others, so
 /// wait for [`Ledger::ready`].
 pub async fn start(mut args: Args) -> anyhow::Result<Ledger> {
     let (mut genesis, membership) = check_options(&args).context(BadConfig)?;
@@ -113,6 +109,7 @@ pub(crate) async fn start_on(
 ) -> anyhow::Result<Ledger> {
     let (alone, stop) = (args.is_alone(), CancellationToken::new());
     let _also_when_dropped = stop.clone().drop_guard();
+    let Links { all: links, served } = Links::of(&args, genesis.hash, membership).context(BadConfig)?;
     let recover = {
         let args = args.clone();
         move || {
@@ -122,17 +119,13 @@ pub(crate) async fn start_on(
     };
     let (view, disk, index) =
         spawn_blocking(recover).await?.with_context(|| format!("opening {}", args.data.display()))?;
-    let lineage = Arc::new(Lineage::in_folder(&args.data));
-    let secret = membership.map_or(view.log().salt().into(), |(_, secret)| secret);
-    let certifier = Certifier::new(secret, lineage.clone(), &view);
+    let witnesses = Witnesses::new(links, !is_witnessed(&args.data), args.witness.are_on_this_machine());
     let interval = Duration::from_millis(args.block_ms);
-    let testimonies = args.fund.first().filter(|_| alone).map(|&owner| Testimonies::new(owner, interval));
     let chain = Chain::new(view);
-    let parts = Arc::new(Parts::new(chain.clone(), args.execution_thread_count()));
+    let parts = Arc::new(Parts::new(chain.clone(), witnesses, args.execution_thread_count()));
     let (read_index, restore_mark) = Default::default();
-    let mut node = Node { parts, replica: None, mirror, certifier, testimonies, read_index, restore_mark };
+    let mut node = Node { parts, replica: None, mirror, read_index, restore_mark };
     let mut tasks = JoinSet::new();
-    tasks.spawn(node.inbox.clone().keep_time(&args.data));
     if let Some((seat, secret)) = membership {
         let (replica, log_writer) = Replica::open(&args, seat, secret, &node)?;
         tasks.spawn(replica.clone().report_standstills());
@@ -153,22 +146,20 @@ pub(crate) async fn start_on(
     tasks.spawn(store::keep_written(chain.clone(), disk, alone));
     tasks.spawn(store::keep_indexed(chain.clone(), index, args.clone()));
     tasks.spawn(store::check_index(chain.clone(), node.shutdown.clone()));
-    tasks.spawn(store::keep_witnessed(node.parts.clone(), lineage.clone(), args.clone()));
     tasks.spawn(mending::keep_whole(chain.clone(), Mirror::of_peers(&args), node.shutdown.clone()));
     tasks.spawn(node.clone().keep_confirming());
-    let (shared, folder) = (node.clone(), args.data.clone());
-    tasks.spawn(async move {
-        tokio::try_join!(lineage.note_this_start(&shared), shared.certifier.until_outdated(folder)).map(drop)
-    });
+    let shared = node.clone();
+    tasks.spawn(async move { match shared.witnesses.keep_calling().await {} });
     let replica_routes = node.replica.clone().map(replica::routes).unwrap_or_default();
-    tasks.spawn(serve(server, rpc::routes().merge(replica_routes), node.clone()));
+    let witness_routes = served.map(|(witness, key)| witness::routes(witness, key)).unwrap_or_default();
+    tasks.spawn(serve(server, rpc::routes().merge(replica_routes).merge(witness_routes), node.clone()));
     if let Some(control) = control {
         tasks.spawn(serve(control, rpc::control_routes(), node.clone()));
     }
     match (node.replica.clone(), node.mirror.clone()) {
         (Some(replica), _) => tasks.spawn(replica.run(node.parts.clone(), interval)),
-        (_, Some(mirror)) => tasks.spawn(mirror.follow(node.parts.clone(), args.data.clone())),
-        _ => tasks.spawn(run_alone(node.clone(), interval)),
+        (_, Some(mirror)) => tasks.spawn(mirror.follow(node.parts.clone())),
+        _ => tasks.spawn(run_alone(node.clone(), interval, args.data.clone())),
     };
 
     let supervisor = tokio::spawn(supervise(node.clone(), tasks));
@@ -181,7 +172,7 @@ pub(crate) async fn start_on(
     Ok(ledger)
 }
 
-fn make_folder(folder: &Path) -> anyhow::Result<()> {
+pub(crate) fn make_folder(folder: &Path) -> anyhow::Result<()> {
     fs::create_dir_all(folder).map_err(|error| match error.kind() {
         AlreadyExists | NotADirectory | PermissionDenied => anyhow::Error::from(error).context(BadConfig),
         _ => error.into(),
@@ -244,29 +235,29 @@ impl Ledger {
     }
 }
 
-/// A lone node seals one block, and only then answers clients (see `finality`).
-async fn run_alone(node: Arc<Node>, interval: Duration) -> anyhow::Result<()> {
+/// A lone node takes an epoch and seals one block, and only then answers clients (see `finality`).
+async fn run_alone(node: Arc<Node>, interval: Duration, folder: PathBuf) -> anyhow::Result<()> {
     let restart_height = node.chain.view().head().number();
-    if restart_height > 0 && node.testimonies.is_some() {
-        timeout(KEY_NODES_CALL_WITHIN, node.inbox.until_a_gap_is_confirmed()).await.ok();
-    }
-    let shared = node.clone();
-    let producer = spawn_blocking(move || {
-        producer::produce(
-            &shared.inbox,
-            &shared.metrics,
-            &shared.execution_threads,
-            interval,
-            &shared.shutdown,
-            &|blocks| Ok(shared.inbox.adopt(blocks)?),
-        )
-    });
+    let produce = async {
+        node.witnesses.until_covered(restart_height).await;
+        // A copy that lacks only unmarked blocks cannot show how many of its own they made final.
+        let (node, pinned) = (node.clone(), node.witnesses.found_height());
+        let publish = |node: &Node, blocks| Ok(node.inbox.adopt(blocks)?);
+        spawn_blocking(move || {
+            producer::produce(&node, interval, pinned, &node.shutdown, &|it| publish(&node, it))
+        })
+        .await?
+    };
     let become_ready = async {
-        node.chain.when(|view| view.progress().written > restart_height).await;
+        node.witnesses.until_covered(restart_height + 1).await;
+        node.witnesses.note_in(&folder).await?;
         node.mark_ready();
         Ok(())
     };
-    tokio::try_join!(async { producer.await? }, become_ready).map(drop)
+    tokio::select! {
+        ended = async { tokio::try_join!(produce, become_ready) } => ended.map(drop),
+        Err(error) = node.witnesses.keep_marking(&node, || std::future::ready(true)) => Err(error),
+    }
 }
 
 /// Stops everything when asked to, or when any one task ends.

@@ -4,7 +4,6 @@
 //! it has caught up, and marks its replies while it is out of touch.
 
 use std::net::IpAddr;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -25,7 +24,6 @@ use veilpay_node::{Alarm, BadConfig, KeyedSemaphore, cleartext, endpoints::take_
 
 use crate::Args;
 use crate::block::Block;
-use crate::certificates::Certificates;
 use crate::finality::Rules;
 use crate::parts::Parts;
 use crate::store::{LogEndFile, first_block_in};
@@ -213,29 +211,9 @@ impl Mirror {
     }
 
     /// Ends only if the source has other final blocks.
-    pub async fn follow(self: Arc<Self>, node: Arc<Parts>, folder: PathBuf) -> anyhow::Result<()> {
-        // It keeps its own, since it passes on no client's while it is ahead of its source.
-        let mut certificates = Certificates::open(&folder, |method, params| {
-            let (mirror, call) =
-                (self.clone(), json!({"jsonrpc": "2.0", "id": 0, "method": method, "params": params}));
-            async move {
-                let request = mirror.feed_client.post(mirror.source().clone()).json(&call);
-                let reply: Value =
-                    serde_json::from_slice(&download(request, FORWARD_TIMEOUT, drop).await.ok()?).ok()?;
-                Deserialize::deserialize(&reply["result"]).ok()
-            }
-        });
-        let alarm = tokio::select! {
-            alarm = self.keep_fetching(&node) => alarm,
-            never = certificates.keep_exchanging() => match never {},
-        };
-        certificates.show().await;
-        alarm
-    }
-
-    async fn keep_fetching(&self, node: &Parts) -> anyhow::Result<()> {
+    pub async fn follow(self: Arc<Self>, node: Arc<Parts>) -> anyhow::Result<()> {
         loop {
-            match self.fetch_blocks(node).await {
+            match self.fetch_blocks(&node).await {
                 Ok(()) => self.failures_in_a_row.store(0, Relaxed),
                 Err(error) if error.is::<Alarm>() => return Err(error),
                 Err(error) => self.leave_source(&error).await,
@@ -266,7 +244,7 @@ impl Mirror {
             self.finalized_at_source.fetch_max(reply.finalized, Relaxed);
             if !node.is_ready() {
                 // It must not show less as final than it did before a restart.
-                node.chain.when(|view| view.finalized() + view.rules().depth >= number).await;
+                node.chain.when(|view| view.finalized() >= view.head().stamp.floor).await;
             }
             // At first this is when the mirror started, so it gets ready only on news that is later than that.
             let mut level_at = self.level_at.lock();

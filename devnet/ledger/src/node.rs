@@ -4,23 +4,19 @@ use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use crate::certificates::Certifier;
 use crate::mirror::Mirror;
 use crate::parts::Parts;
 use crate::read_index::ReadIndex;
 use crate::replica::Replica;
 use crate::state::State;
 use crate::store::StoreError;
-use crate::testimony::Testimonies;
+use crate::witness::{WitnessReport, WitnessState};
 
 pub struct Node {
     pub parts: Arc<Parts>,
     /// A lone node is neither of these.
     pub replica: Option<Arc<Replica>>,
     pub mirror: Option<Arc<Mirror>>,
-    pub certifier: Certifier,
-    /// Only a lone node takes any, and only if it has an owner.
-    pub testimonies: Option<Testimonies>,
     pub read_index: ReadIndex,
     pub restore_mark: OnceLock<u64>,
 }
@@ -68,13 +64,25 @@ impl Node {
         self.read_index.keep_asking(ask).await
     }
 
+    pub fn witness_report(&self) -> WitnessReport {
+        self.witnesses.report(self.chain.view().held_back())
+    }
+
     pub fn render_metrics(&self) -> String {
         let (view, pooled, replica) =
             (self.chain.view(), self.inbox.pending_count(), self.replica.as_deref());
-        let progress = view.progress();
+        let (progress, WitnessReport { witnesses, held_back_blocks, .. }) =
+            (view.progress(), self.witness_report());
+        let missing = witnesses.iter().filter(|state| **state != WitnessState::Ready).count();
         self.metrics.render(&[
             ("head", "Height of the newest block", view.head().number() as f64),
             ("finalized", "Height of the newest final block", progress.finalized as f64),
+            (
+                "held_back_blocks",
+                "Blocks that are not final only for want of witnesses",
+                held_back_blocks as f64,
+            ),
+            ("witnesses_missing", "Witnesses that do not answer, or are empty", missing as f64),
             ("written", "Height synced to this node's log", progress.written as f64),
             ("indexed", "Height merged into the index", view.indexed() as f64),
             (

@@ -10,6 +10,7 @@ use crate::lanes::Lanes;
 use crate::metrics::Metrics;
 use crate::producer::Inbox;
 use crate::thread_pool::ThreadPool;
+use crate::witness::Witnesses;
 
 pub struct Parts {
     pub chain: Chain,
@@ -18,18 +19,20 @@ pub struct Parts {
     /// Until this is set the node answers no client: it might show them less than it once did.
     pub ready: watch::Sender<bool>,
     pub metrics: Metrics,
+    pub witnesses: Witnesses,
     pub lanes: Arc<Lanes>,
     pub shutdown: CancellationToken,
 }
 
 impl Parts {
-    pub fn new(chain: Chain, execution_threads: usize) -> Self {
+    pub fn new(chain: Chain, witnesses: Witnesses, execution_threads: usize) -> Self {
         Self {
             inbox: Arc::new(Inbox::new(chain.clone())),
             chain,
             execution_threads: Arc::new(ThreadPool::new("execution", execution_threads)),
             ready: watch::Sender::new(false),
             metrics: Metrics::default(),
+            witnesses,
             lanes: Arc::new(Lanes::new()),
             shutdown: CancellationToken::new(),
         }

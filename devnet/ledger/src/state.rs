@@ -93,9 +93,9 @@ impl<'a> State<'a> {
         Ok(self.slot(nonce_floor::SLOT.0, nonce_floor::SLOT.1)?.saturating_to())
     }
 
-    /// The Unix time of the latest restore, or else zero.
-    pub fn restored_at_ms(&self) -> Result<u64, StoreError> {
-        Ok(self.slot(nonce_floor::SLOT.0, nonce_floor::TIME_SLOT)?.saturating_to())
+    /// What the witnesses know the latest restore by, or else zero.
+    pub fn restore_name(&self) -> Result<u128, StoreError> {
+        Ok(self.slot(nonce_floor::SLOT.0, nonce_floor::NAME_SLOT)?.saturating_to())
     }
 
     pub fn slot(&self, address: Address, slot: U256) -> Result<U256, StoreError> {

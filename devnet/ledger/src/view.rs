@@ -24,6 +24,9 @@ use crate::thread_pool::SERVING;
 const FINAL_BLOCKS_IN_MEMORY: u64 = 8;
 /// How many blocks the index may fall behind before new ones have to wait.
 const MAX_INDEX_LAG: u64 = 32;
+/// Without witnesses, blocks stop after so many, or so many bytes of transactions and receipts.
+const MAX_HELD_BACK_BLOCKS: u64 = 3_600;
+const MAX_HELD_BACK_BYTES: usize = 256 << 20;
 const CACHED_OLD_BLOCKS: usize = 16;
 /// Of transactions and receipts. With its state and its encoded receipts, a block takes three times as much.
 const CACHED_OLD_BYTES: usize = 128 << 20;
@@ -113,7 +116,27 @@ impl View {
     }
 
     pub fn has_room(&self) -> bool {
-        self.head().number() - self.indexed() < self.rules().depth + FINAL_BLOCKS_IN_MEMORY + MAX_INDEX_LAG
+        let in_memory = self.head().number() - self.indexed() - self.held_back();
+        in_memory < self.rules().depth + FINAL_BLOCKS_IN_MEMORY + MAX_INDEX_LAG
+    }
+
+    /// No reorganization reaches this block, whether or not it is final.
+    pub fn settled(&self) -> u64 {
+        self.head().number().saturating_sub(self.rules().depth).max(self.finalized())
+    }
+
+    /// How many blocks are deep enough to be final, and were not covered by witnesses when the head was sealed.
+    pub fn held_back(&self) -> u64 {
+        let floor = self.head().stamp.floor.max(self.finalized());
+        self.settled().saturating_sub(floor)
+    }
+
+    /// Whether every node and follower already keeps as much that is not final as it may be asked to.
+    pub fn holds_back_too_much(&self) -> bool {
+        let (count, depth) = (self.held_back(), self.rules().depth as usize);
+        let held = self.recent.iter().rev().skip(depth).take(count as usize);
+        count >= MAX_HELD_BACK_BLOCKS
+            || held.map(|block| block.size_bytes()).sum::<usize>() >= MAX_HELD_BACK_BYTES
     }
 
     /// Whether the log and the index have kept up well enough for one more block.
@@ -188,10 +211,14 @@ impl View {
         Ok(first)
     }
 
-    /// The blocks from the head down to the finalized one, by which another node tells what this one lacks.
+    /// The blocks from the head down to the settled one, and the finalized one, by which another node tells what this one lacks.
     pub fn locator(&self) -> Vec<(u64, B256)> {
-        let unsettled = self.recent().rev().take_while(|block| block.number() >= self.finalized());
-        unsettled.map(|block| (block.number(), block.hash)).collect()
+        let is_named = |number| number >= self.settled() || number == self.finalized();
+        self.recent()
+            .rev()
+            .filter(|block| is_named(block.number()))
+            .map(|block| (block.number(), block.hash))
+            .collect()
     }
 
     pub fn hash_of(&self, number: u64) -> Result<Option<B256>, StoreError> {
@@ -281,7 +308,9 @@ impl View {
     }
 
     fn advance_finality(&mut self) {
-        let stored_floor = self.recent_block(self.progress.written).map_or(0, |block| block.stamp.floor);
-        self.progress.advance(self.head().number(), stored_floor);
+        let floor_of = |number| self.recent_block(number).map(|block| block.stamp.floor);
+        let written = self.progress.written;
+        let (stored_floor, next_floor) = (floor_of(written).unwrap_or(0), floor_of(written + 1));
+        self.progress.advance(stored_floor, next_floor);
     }
 }

@@ -35,9 +35,7 @@ pub(crate) fn command(plan: &Plan, node: &NodePlan) -> Command {
     flag("--chain-id", &CHAIN_ID);
     flag("--block-ms", &plan.options().block_ms);
     flag("--fund", &plan.funder().address());
-    if !plan.is_lasting {
-        flag("--state-dir", &node.data_dir().display());
-    }
+    flag("--witness-beside", &plan.witness_dir().display());
     let url_of = |peer: &NodePlan| node.peer_urls.get(&peer.id).unwrap_or(&peer.url).clone();
     plan.controls.get(node.id.index).inspect(|address| flag("--control", address));
     let replicas: Vec<_> = plan.nodes_of(Role::Ledger).map(url_of).collect();

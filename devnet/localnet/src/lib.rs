@@ -27,6 +27,7 @@ pub mod release;
 mod roles;
 mod starting;
 pub mod upgrade;
+mod witness;
 
 pub use launch::rewrite_pad;
 pub use localnet::Localnet;
@@ -36,3 +37,4 @@ pub use ports::Ports;
 pub use processes::{Process, ProcessGroup};
 pub use roles::{Pad, PadMode, Role};
 pub use rustix::process::Signal;
+pub use witness::witness_of_ledger_in;

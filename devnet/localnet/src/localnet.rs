@@ -28,7 +28,7 @@ use crate::{
     plan::CHANGE_DELAY_S,
     release,
     starting::{start_ledger, start_members, without_keys},
-    upgrade,
+    upgrade, witness,
 };
 
 /// 10,000 ether, the gas of a whole payday at a gwei.
@@ -58,6 +58,7 @@ impl Plan {
 
 impl Localnet {
     async fn launch(plan: Plan) -> Result<Self> {
+        witness::keep_outside(&plan)?;
         let mut nodes = Nodes::new(plan)?;
         start_ledger(&nodes).await?;
 
@@ -119,7 +120,6 @@ impl Localnet {
             }
             started
         };
-        // They halt a ledger whose folder is old.
         let (absent, ..) = tokio::select! {
             started = started => started?,
             ended = nodes.end_of_a_ledger() => return Err(ended),

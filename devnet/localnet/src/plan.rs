@@ -137,7 +137,7 @@ pub struct Plan {
     pub(crate) controls: Vec<SocketAddr>,
     pub(crate) registrar: Option<RegistrarPlan>,
     ports: Mutex<Ports>,
-    /// Whether a lone ledger notes its progress in the user's own state folder, and so refuses an old copy of its data.
+    /// Whether the ledger's witnesses are in the user's own state folder, so that an old copy of the network is refused.
     /// A network that is thrown away afterward leaves nothing there. A lasting one also starts again without members
     /// that do not get ready, if it has its quorums.
     pub is_lasting: bool,
@@ -298,6 +298,11 @@ impl Plan {
 
     pub fn network_file(&self) -> PathBuf {
         self.dir.join(NETWORK_FILE)
+    }
+
+    /// Where each ledger node keeps a witness. No node's wipe touches it.
+    pub fn witness_dir(&self) -> PathBuf {
+        self.dir.join(crate::witness::WITNESS_DIR)
     }
 
     /// The account that deploys the contracts and gives everyone gas.

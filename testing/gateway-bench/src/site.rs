@@ -42,6 +42,7 @@ impl Site {
         let mut command = Command::new(binary);
         command.args(["ledger", "--chain-id=31415", "--block-ms=1000", "--data"]).arg(file("ledger"));
         command.args([format!("--listen={ledger_address}"), format!("--fund={}", funder.address())]);
+        command.arg("--witness-beside").arg(file("witness"));
         let ledger = group.spawn(&mut command, &file("ledger.log"))?;
         until_ready(ledger_address).await.context("the ledger does not start")?;
 

@@ -49,8 +49,10 @@ impl Nodes {
         let log_of = |seat| dir.join(format!("{seat}.log"));
         for (seat, address) in addresses.iter().enumerate() {
             let role = match seat < count {
-                true if count == 1 => format!("--fund {funder}"),
-                true => format!("--fund {funder} --replicas {sources} --seat {seat} --secret-file secret"),
+                true if count == 1 => format!("--fund {funder} --witness-beside witness"),
+                true => format!(
+                    "--fund {funder} --witness-beside witness --replicas {sources} --seat {seat} --secret-file secret"
+                ),
                 false => format!("--mirror-of {sources}"),
             };
             let mut command = Command::new(std::path::absolute(Options::default().binary)?);

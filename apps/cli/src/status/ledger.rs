@@ -1,11 +1,13 @@
 //! Asks the ledger how it is. Its endpoint may ration calls, or fail some, so no verdict rests on one failure.
 
-use std::time::Duration;
+use std::{fmt, time::Duration};
 
 use futures::TryFutureExt;
 use serde::Serialize;
+use serde_json::json;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use veilpay_chain::{Rpc, RpcError, Tag, VerifyError, check_adoption, verify_network};
+use veilpay_ledger::{WitnessReport, WitnessState};
 use veilpay_localnet::release;
 use veilpay_protocol::Network;
 
@@ -26,6 +28,44 @@ pub struct Heights {
     pub sealing: bool,
     /// Whether a block became final meanwhile. A payslip opens only once its block is.
     pub finalizing: bool,
+    /// Only the bundled ledger has any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub witnesses: Option<WitnessReport>,
+}
+
+impl Heights {
+    pub fn waits_for_witnesses(&self) -> bool {
+        self.witnesses.as_ref().is_some_and(|report| report.held_back_blocks > 0) && !self.finalizing
+    }
+
+    pub fn write_witnesses(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Some(WitnessReport { witnesses, on_this_machine, held_back_blocks }) = &self.witnesses else {
+            return Ok(());
+        };
+        let (ready, count) =
+            (witnesses.iter().filter(|it| **it == WitnessState::Ready).count(), witnesses.len());
+        write!(f, "witnesses  {ready} of {count} ready, {} needed", count / 2 + 1)?;
+        if *on_this_machine {
+            write!(f, "; on the ledger's own machine")?;
+        }
+        if *held_back_blocks > 0 {
+            write!(f, "; {held_back_blocks} blocks wait for them")?;
+        }
+        writeln!(f)?;
+        witnesses.iter().enumerate().try_for_each(|(at, state)| match state {
+            WitnessState::Ready => Ok(()),
+            WitnessState::Empty => writeln!(f, "           {at} is empty, until both others answer"),
+            WitnessState::Down => writeln!(f, "           {at} does not answer the ledger"),
+        })
+    }
+}
+
+/// `None` for any other ledger than the bundled one.
+pub async fn witnesses(rpc: &Rpc) -> Result<Option<WitnessReport>, RpcError> {
+    match rpc.tells_twins_apart().await? {
+        true => rpc.request("ledger_getWitnesses", json!([])).await.map(Some),
+        false => Ok(None),
+    }
 }
 
 /// The pause between calls. It doubles with each failure and never shrinks, so it settles within any allowance.
@@ -109,9 +149,11 @@ pub async fn heights(url: &str, wait: Duration) -> Option<Heights> {
             finalized,
             sealing: head > first_head,
             finalizing: finalized > first_final,
+            witnesses: None,
         });
         if heights.as_ref().is_some_and(|it| it.sealing && it.finalizing) || started.elapsed() >= wait {
-            return heights;
+            let report = timeout(PATIENCE, witnesses(&rpc)).await.ok().and_then(Result::ok).flatten();
+            return heights.map(|heights| Heights { witnesses: report, ..heights });
         }
     }
 }

@@ -96,9 +96,9 @@ async fn an_operator_halts_if_final_blocks_after_its_last_checkpoint_were_lost_w
     net.terminate(operator.id).await.unwrap();
     let reached = net.rpc().header(Tag::Latest).await.unwrap().number;
     net.wipe(NodeId::LEDGER).unwrap();
-    fs::create_dir(&data).unwrap();
-    fs::write(data.join("blocks.log"), backup).unwrap();
-    fs::write(data.join("blocks.lost"), reached.to_string()).unwrap();
+    fs::write(net.plan().dir().join("blocks.log"), backup).unwrap();
+    let restore = format!("ledger restore --from . --data {} --reached {reached}", data.display());
+    crate::support::command::veilpay(net.plan().dir(), &restore).await.succeeded();
     net.start(NodeId::LEDGER).unwrap();
     net.start(operator.id).unwrap();
     let ended = eventually("the operator halts or serves", async || match net.exit_status(operator.id) {

@@ -60,7 +60,8 @@ async fn a_node_whose_port_is_taken_for_a_while_starts_once_it_is_free() {
 #[tokio::test]
 async fn a_lone_ledger_whose_log_was_cut_short_ends_with_code_3() {
     let (dir, group) = (tempfile::tempdir().unwrap(), ProcessGroup::new().unwrap());
-    let (line, log) = ("ledger --data data --state-dir . --listen 127.0.0.1:0", dir.path().join("log"));
+    let (line, log) =
+        ("ledger --data data --witness-beside witness --listen 127.0.0.1:0", dir.path().join("log"));
     let node = group.spawn(&mut command(dir.path(), line), &log).unwrap();
     eventually("it is ready", async || fs::read_to_string(&log).ok()?.find("ledger ready")).await;
     drop(node);
@@ -76,7 +77,7 @@ async fn replicas_on_a_full_disk_start_again_by_themselves() {
     veilpay(dir, "keygen secret").await.succeeded();
     let [a, b, c] = [(); 3].map(|()| ports.take().unwrap());
     let all = format!(
-        "--replicas http://{a},http://{b},http://{c} --secret-file secret --min-free-mb {}",
+        "--replicas http://{a},http://{b},http://{c} --secret-file secret --witness-beside witness --min-free-mb {}",
         u32::MAX
     );
     let stays = async |(seat, listen)| {

@@ -477,7 +477,7 @@ async fn a_mistake_in_a_ledgers_options_ends_it_with_code_3() {
     fs::write(dir.join("short"), "{").unwrap();
     fs::write(dir.join("secret"), "what only the replicas know").unwrap();
     let refuses = async |options: &str, reason| {
-        let line = format!("ledger --data data --listen 127.0.0.1:0 {options}");
+        let line = format!("ledger --data data --witness-beside witness --listen 127.0.0.1:0 {options}");
         timeout(PATIENCE, veilpay(dir, &line)).await.unwrap().failed(3, reason);
     };
     let replicas = "--replicas http://127.0.0.1:1,http://127.0.0.1:2,http://127.0.0.1:3";
@@ -501,7 +501,8 @@ async fn a_mistake_in_a_ledgers_options_ends_it_with_code_3() {
 async fn a_node_whose_port_is_taken_ends_only_with_code_3() {
     let dir = tempfile::tempdir().unwrap();
     let taken = TcpListener::bind("127.0.0.1:0").unwrap();
-    let line = format!("ledger --data data --listen {}", taken.local_addr().unwrap());
+    let line =
+        format!("ledger --data data --witness-beside witness --listen {}", taken.local_addr().unwrap());
     let ran = timeout(PATIENCE, veilpay(dir.path(), &line)).await.unwrap();
     assert!(ran.code == 3, "it ended with code {}: {}", ran.code, ran.stderr);
 }
@@ -510,7 +511,7 @@ async fn a_node_whose_port_is_taken_ends_only_with_code_3() {
 async fn a_ledger_node_that_cannot_open_its_folder_ends_only_with_code_3() {
     let dir = tempfile::tempdir().unwrap();
     fs::write(dir.path().join("data"), "").unwrap();
-    let line = "ledger --data data --listen 127.0.0.1:0";
+    let line = "ledger --data data --witness-beside witness --listen 127.0.0.1:0";
     let ran = timeout(PATIENCE, veilpay(dir.path(), line)).await.unwrap();
     assert!(ran.code == 3, "it ended with code {}: {}", ran.code, ran.stderr);
 }

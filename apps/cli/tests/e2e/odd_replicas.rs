@@ -30,8 +30,10 @@ async fn a_replica_that_is_damaged_or_was_restored_alone_is_named_and_clients_le
     net.kill(first.id);
     veilpay(dir, "ledger restore --from backup --data alone --block-ms 200").await.succeeded();
     let genesis = format!("--chain-id {} --fund {}", net.network().chain_id, net.funder().address());
-    let mut alone =
-        command(dir, &format!("ledger --data alone --state-dir . --listen {} {genesis}", first.listen));
+    let mut alone = command(
+        dir,
+        &format!("ledger --data alone --witness-beside trial --listen {} {genesis}", first.listen),
+    );
     let group = ProcessGroup::new().unwrap();
     let _alone = group.spawn(&mut alone, &dir.join("alone.log")).unwrap();
     eventually("the other chain is named", async || is_named("other_chain").await).await;

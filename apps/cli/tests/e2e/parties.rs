@@ -115,7 +115,17 @@ async fn parties_that_share_only_public_halves_run_a_payday_over_tls() {
 
     let deployer = veilpay(root, "keygen deployer.key --json").await.json();
     let (deployer, ledger) = (deployer["address"].as_str().unwrap(), ports.take().unwrap());
-    let run_ledger = format!("ledger --data ledger --listen {ledger} --block-ms 200 --fund {deployer}");
+    veilpay(root, "keygen witness-secret").await.succeeded();
+    let [a, b, c] = [(); 3].map(|()| ports.take().unwrap());
+    let _witnesses = [a, b, c].map(|listen| {
+        let line =
+            format!("ledger witness --data witness-{listen} --listen {listen} --secret-file witness-secret");
+        group.spawn(&mut command(root, &line), &root.join(format!("witness-{listen}.log"))).unwrap()
+    });
+    let run_ledger = format!(
+        "ledger --data ledger --listen {ledger} --block-ms 200 --fund {deployer} \
+         --witnesses http://{a},http://{b},http://{c} --witness-secret-file witness-secret"
+    );
     let _ledger = group.spawn(&mut command(root, &run_ledger), &root.join("ledger.log")).unwrap();
     let rpc = Rpc::new(format!("http://{ledger}")).unwrap();
     eventually("the ledger is up", async || rpc.chain_id().await.ok()).await;

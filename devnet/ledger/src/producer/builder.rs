@@ -162,6 +162,11 @@ impl OpenBlock {
         Ok(())
     }
 
+    /// No transaction can read it, so it may change until the block is sealed.
+    pub fn stamp(&mut self, stamp: Stamp) {
+        self.header.extra_data = stamp.blank_header().extra_data;
+    }
+
     pub fn suggest_tip(&mut self, tip_wei: u128) {
         self.header.nonce = (tip_wei as u64).into();
     }

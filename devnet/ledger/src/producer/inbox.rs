@@ -1,19 +1,13 @@
 //! How other threads reach the producer: the pool, and requests to reorganize. New blocks come through here too.
 
-use std::fs;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 use alloy_primitives::{Address, B256, Bytes};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
-use tokio::task::spawn_blocking;
-use tokio::time::sleep;
 
 use super::Deposed;
-use super::clock::{CLOCK_FILE, Clock};
 use super::reorg::{Fate, Reorg};
 use crate::block::Block;
 use crate::chain::Chain;
@@ -26,9 +20,6 @@ use crate::view::ExtendError;
 /// Anyone may have a sender's transactions listed, and a sender may hold a large part of the pool.
 const MAX_LISTED_BYTES: usize = 4 << 20;
 const POOL_BYTES: usize = 512 << 20;
-const MAX_NOTE_BYTES: usize = 64;
-const NOTE_TIME_EVERY: Duration = Duration::from_secs(10);
-const CONFIRMATION_POLL: Duration = Duration::from_millis(50);
 
 pub(super) struct ReorgOrder {
     pub depth: u64,
@@ -50,8 +41,6 @@ pub struct Inbox {
     /// Changes only while `mail` is held, and can be read without waiting for that.
     pub(super) is_producing: AtomicBool,
     pub(super) bell: Condvar,
-    /// It runs from the start, since a replica may begin to lead while its clock is wrong.
-    clock: Mutex<Clock>,
     one_reorg_at_a_time: tokio::sync::Mutex<()>,
 }
 
@@ -64,62 +53,12 @@ impl Inbox {
             mail,
             is_producing: false.into(),
             bell: Condvar::new(),
-            clock: Mutex::new(Clock::start()),
             one_reorg_at_a_time: tokio::sync::Mutex::new(()),
         }
     }
 
     pub fn chain(&self) -> &Chain {
         &self.chain
-    }
-
-    /// The time since the Unix epoch, as a new block would have it.
-    pub fn now(&self) -> Duration {
-        self.clock.lock().now()
-    }
-
-    /// The same by this machine's clock alone.
-    pub fn own_time(&self) -> Duration {
-        self.clock.lock().own_time()
-    }
-
-    pub fn hear_time(&self, seat: u64, time: Duration) {
-        self.clock.lock().hear(seat, time);
-    }
-
-    /// A threshold of key nodes say that it is no later than this.
-    pub fn limit_time(&self, latest: Duration) {
-        self.clock.lock().limit(latest);
-    }
-
-    /// Waits while only this machine's clock says that much time has passed since the last block.
-    pub async fn until_a_gap_is_confirmed(&self) {
-        let sealed_at = Duration::from_secs(self.chain.view().head().header.timestamp);
-        while self.clock.lock().is_unchecked_since(sealed_at) {
-            sleep(CONFIRMATION_POLL).await;
-        }
-    }
-
-    /// Takes up what the last process in `folder` believed the time to be. The future does the same for the next.
-    pub fn keep_time(self: Arc<Self>, folder: &Path) -> impl Future<Output = anyhow::Result<()>> + use<> {
-        let path = folder.join(CLOCK_FILE);
-        let found = fs::read(&path).unwrap_or_default();
-        self.clock.lock().recall(&found);
-        // No note is text, so that would be somebody's own file of this name.
-        let is_own = found.iter().all(|byte| *byte == 0)
-            || (found.len() <= MAX_NOTE_BYTES && str::from_utf8(&found).is_err());
-        // It is not synced, since it means nothing after a power cut. A node that lacks it believes its clock.
-        let write_note = move || {
-            let note = self.clock.lock().note().filter(|_| is_own);
-            _ = note.map(|note| fs::write(&path, note));
-        };
-        write_note();
-        async move {
-            loop {
-                sleep(NOTE_TIME_EVERY).await;
-                spawn_blocking(write_note.clone()).await?;
-            }
-        }
     }
 
     pub fn is_producing(&self) -> bool {

@@ -2,7 +2,6 @@
 
 mod budget;
 mod builder;
-mod clock;
 mod inbox;
 mod reorg;
 mod root;
@@ -24,11 +23,13 @@ use crate::block::{Block, Stamp};
 use crate::evm::{Failure, Mode};
 use crate::limits::Cost;
 use crate::metrics::Metrics;
+use crate::parts::Parts;
 use crate::pool::{Attempt, Outcome, Pool};
 use crate::state::State;
 use crate::thread_pool::ThreadPool;
 use crate::transaction::Transaction;
 use crate::view::View;
+use crate::witness::Witnesses;
 use budget::BlockBudget;
 use builder::{OpenBlock, Run, WAVE_PER_THREAD};
 use inbox::ReorgOrder;
@@ -62,8 +63,10 @@ enum Work {
 struct Producer<'a> {
     inbox: &'a Inbox,
     metrics: &'a Metrics,
+    witnesses: &'a Witnesses,
     stop: &'a CancellationToken,
     publish: Publish<'a>,
+    pinned: u64,
     ticks: Ticks,
     open: OpenBlock,
     budget: BlockBudget,
@@ -72,26 +75,29 @@ struct Producer<'a> {
 }
 
 /// Seals a block at once, and then one each `interval`, until it is stopped or `publish` says [`Deposed`].
+/// No reorganization replaces the blocks up to `pinned`.
 pub fn produce(
-    inbox: &Inbox,
-    metrics: &Metrics,
-    threads: &Arc<ThreadPool>,
+    node: &Parts,
     interval: Duration,
+    pinned: u64,
     stop: &CancellationToken,
     publish: Publish<'_>,
 ) -> anyhow::Result<()> {
+    let Parts { inbox, metrics, witnesses, execution_threads: threads, .. } = node;
     {
         let mut mail = inbox.mail.lock();
         inbox.is_producing.store(true, Relaxed);
         mail.pool.reopen();
     }
     let ticks = Ticks::new(interval, Instant::now());
-    let open = open_block(inbox, &inbox.chain.view(), &ticks);
+    let open = open_block(witnesses, &inbox.chain.view(), &ticks);
     let ended = Producer {
         inbox,
         metrics,
+        witnesses,
         stop,
         publish,
+        pinned,
         ticks,
         open,
         budget: BlockBudget::default(),
@@ -105,15 +111,21 @@ pub fn produce(
     ended.or_else(|error| error.downcast::<Deposed>().map(drop))
 }
 
-/// Contracts see the timestamp before the block is sealed, so it is the time at which it is due.
-fn open_block(inbox: &Inbox, view: &View, ticks: &Ticks) -> OpenBlock {
-    let due = inbox.now() + ticks.due().saturating_duration_since(Instant::now());
+/// Contracts see the timestamp before the block is sealed, so it is the time at which it is due. It stands still until
+/// the witnesses have told the time.
+fn open_block(witnesses: &Witnesses, view: &View, ticks: &Ticks) -> OpenBlock {
+    let due = witnesses.now().unwrap_or_default() + ticks.due().saturating_duration_since(Instant::now());
     open_child(view.head(), view.rules().depth, due.as_secs())
 }
 
+/// Its floor is as high as it can be, which is right for the blocks of a restore: a mark covers them all before any is shown.
 pub fn open_child(parent: &Block, depth: u64, timestamp_s: u64) -> OpenBlock {
-    let floor = parent.stamp.floor.max((parent.number() + 1).saturating_sub(depth));
-    OpenBlock::new(parent, Stamp { sequence: parent.stamp.sequence + 1, floor }, timestamp_s)
+    OpenBlock::new(parent, child_stamp(parent, depth, u64::MAX), timestamp_s)
+}
+
+fn child_stamp(parent: &Block, depth: u64, covered: u64) -> Stamp {
+    let floor = (parent.number() + 1).saturating_sub(depth).min(covered);
+    Stamp { sequence: parent.stamp.sequence + 1, floor: floor.max(parent.stamp.floor) }
 }
 
 pub fn empty_child(parent: &Block, depth: u64) -> Block {
@@ -143,7 +155,7 @@ impl Producer<'_> {
             let is_due =
                 |(fork, ..): &mut (PendingFork, _, _)| self.inbox.chain.view().head().number() >= fork.last;
             if let Some((fork, fate, reply)) = self.fork.take_if(is_due) {
-                reply.send(Ok(self.switch_to(fork, fate)?)).ok();
+                reply.send(self.switch_to(fork, fate)?).ok();
             }
         }
     }
@@ -154,12 +166,12 @@ impl Producer<'_> {
             if self.stop.is_cancelled() {
                 return Ok(Work::Stop);
             }
-            if let Some(order) = mail.reorg.take_if(|_| self.fork.is_none()) {
+            let (now, view) = (Instant::now(), self.inbox.chain.view());
+            if let Some(order) = mail.reorg.take_if(|order| self.may_begin(order, &view)) {
                 return Ok(Work::Reorg(order));
             }
-            let (now, view) = (Instant::now(), self.inbox.chain.view());
             let due = now >= self.ticks.due();
-            let can_seal = due && view.may_seal();
+            let can_seal = due && self.may_seal(&view);
             if can_seal && now >= self.ticks.grace_ends() {
                 return Ok(Work::Seal);
             }
@@ -175,6 +187,23 @@ impl Producer<'_> {
                 }
             }
         }
+    }
+
+    /// An order that is valid waits until the chain has grown past the blocks that may be final.
+    fn may_begin(&self, order: &ReorgOrder, view: &View) -> bool {
+        let ancestor = view.head().number().saturating_sub(order.depth);
+        self.fork.is_none() && !(view.settled()..self.pinned).contains(&ancestor)
+    }
+
+    fn may_seal(&self, view: &View) -> bool {
+        let deep_enough = (view.head().number() + 1).saturating_sub(view.rules().depth);
+        view.may_seal()
+            && (view.head().stamp.floor >= deep_enough || !self.witnesses.are_late_for(deep_enough))
+            && (self.next_stamp(view).floor > view.head().stamp.floor || !view.holds_back_too_much())
+    }
+
+    fn next_stamp(&self, view: &View) -> Stamp {
+        child_stamp(view.head(), view.rules().depth, self.witnesses.covered())
     }
 
     fn fits(&self, tx: &Transaction, now: Instant) -> bool {
@@ -274,11 +303,12 @@ impl Producer<'_> {
             }
             pool.open_next_block();
         }
+        self.open.stamp(self.next_stamp(&ahead));
         let block = Arc::new(self.open.seal());
         // It does not follow the head only if another leader has moved that.
         ahead.extend(vec![block.clone()]).map_err(|_| Deposed)?;
         self.ticks.advance(Instant::now());
-        let open = open_block(self.inbox, &ahead, &self.ticks);
+        let open = open_block(self.witnesses, &ahead, &self.ticks);
         let mut next = Self { open, budget: BlockBudget::default(), ..self };
         next.publish_while_filling_the_next(&ahead, due)?;
         next.fork.iter().for_each(|(fork, ..)| fork.sealed(block.clone()));
@@ -326,12 +356,19 @@ impl Producer<'_> {
 
     /// Throws the open block away.
     fn reopen(&mut self, pool: &mut Pool, view: &View) {
-        (self.open, self.budget) = (open_block(self.inbox, view, &self.ticks), BlockBudget::default());
+        (self.open, self.budget) = (open_block(self.witnesses, view, &self.ticks), BlockBudget::default());
         pool.reopen();
     }
 
-    fn switch_to(&mut self, fork: PendingFork, fate: Fate) -> anyhow::Result<Reorg> {
+    /// The inner error leaves the chain as it was.
+    fn switch_to(&mut self, fork: PendingFork, fate: Fate) -> anyhow::Result<anyhow::Result<Reorg>> {
         let fork = fork.finish()?;
+        let retract = self.witnesses.retract(&self.inbox.chain, fork.blocks[0].number() - 1);
+        let _retraction = match Handle::current().block_on(self.stop.run_until_cancelled(retract)) {
+            Some(Ok(retraction)) => retraction,
+            Some(Err(error)) => return Ok(Err(error)),
+            None => return Err(Deposed.into()),
+        };
         let mut report = Reorg {
             first: fork.blocks[0].number(),
             replaced: fork.replaced.iter().map(|block| block.hash).collect(),
@@ -356,6 +393,6 @@ impl Producer<'_> {
         self.metrics.reorganized();
         let depth = report.replaced.len();
         tracing::warn!(first = report.first, depth, ?fate, dropped = report.dropped.len(), "reorganized");
-        Ok(report)
+        Ok(Ok(report))
     }
 }

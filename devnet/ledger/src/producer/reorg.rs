@@ -78,7 +78,7 @@ impl PendingFork {
         threads: Arc<ThreadPool>,
     ) -> anyhow::Result<Self> {
         let (head, Stamp { sequence, floor }) = (view.head().number(), view.head().stamp);
-        let replaceable = head - floor;
+        let replaceable = head - floor.max(view.settled());
         anyhow::ensure!(
             (1..=replaceable).contains(&depth),
             "depth must be 1 to {replaceable}: the rest is final"

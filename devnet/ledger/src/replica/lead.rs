@@ -1,6 +1,8 @@
 //! Runs the producer while this replica leads.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
@@ -48,12 +50,21 @@ impl Replica {
         self.copies.lead_in(vote.leader_id.term);
         let term_over = self.shutdown.child_token();
         let _also_when_dropped = term_over.clone().drop_guard();
-        let (this, node, over) = (self.clone(), node.clone(), term_over.clone());
-        let publish = move |blocks| this.commit(blocks, &over);
-        let over = term_over.clone();
-        let mut producer = spawn_blocking(move || {
-            producer::produce(&node.inbox, &node.metrics, &node.execution_threads, interval, &over, &publish)
-        });
+        let produce = async {
+            // Replicas that were all taken back would agree with each other.
+            if !self.is_current.load(Relaxed) {
+                let covered = node.witnesses.until_covered(node.chain.view().head().stamp.floor);
+                let Some(()) = term_over.run_until_cancelled(covered).await else { return Ok(()) };
+                self.is_current.store(true, Relaxed);
+            }
+            let (this, node, over) = (self.clone(), node.clone(), term_over.clone());
+            let publish = move |blocks| this.commit(blocks, &over);
+            let over = term_over.clone();
+            spawn_blocking(move || producer::produce(&node, interval, 0, &over, &publish)).await?
+        };
+        let leads =
+            || async { self.confirm_leadership().await.is_ok() && self.term() == vote.leader_id.term };
+        let mut producer = pin!(produce);
         let mut metrics = self.engine()?.metrics();
         let deposed = metrics.wait_until(|now| {
             now.vote != vote || now.last_quorum_acked.is_some_and(|at| at.elapsed() > CUT_OFF_AFTER)
@@ -68,10 +79,11 @@ impl Replica {
             tokio::select! { _ = deposed => {}, () = outvoted => {} }
         };
         tokio::select! {
-            ended = &mut producer => ended??,
+            ended = &mut producer => ended?,
+            Err(error) = node.witnesses.keep_marking(node, leads) => return Err(error),
             _ = deposed => {
                 term_over.cancel();
-                producer.await??;
+                producer.await?;
             }
         }
         tracing::info!(term = vote.leader_id.term, "no longer leading");

@@ -25,7 +25,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use alloy_primitives::{B256, keccak256};
+use alloy_primitives::B256;
 use anyhow::{Context, anyhow, ensure};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Config, SnapshotPolicy};
@@ -43,6 +43,7 @@ use crate::lanes::Lanes;
 use crate::parts::Parts;
 use crate::producer::Inbox;
 use crate::restore::LOST_FILE;
+use crate::secret::read_secret;
 use crate::store::{LOG_FILE, LogEndFile};
 use crate::view::View;
 use copies::Copies;
@@ -55,7 +56,6 @@ use types::Types;
 
 /// The engine's folder within the data folder.
 const FOLDER: &str = "raft";
-const MIN_SECRET_BYTES: usize = 16;
 const HEARTBEAT_MS: u64 = 100;
 /// A follower waits for the longest of these, which is the leader's lease, and then for a random one.
 const ELECTION_TIMEOUT_MS: (u64, u64) = (500, 1_000);
@@ -87,6 +87,8 @@ pub struct Replica {
     level_at: Mutex<Instant>,
     /// Whether this replica's block was long overdue, when it last led.
     is_stalled: AtomicBool,
+    /// Whether witnesses have shown, to this process or to a leader that it has followed, that the chain is no old copy.
+    is_current: AtomicBool,
     /// See [`Self::await_the_restore`].
     awaits_a_restore: AtomicBool,
     folder: PathBuf,
@@ -158,9 +160,9 @@ impl Replica {
             LogStore::open(&args.data.join(FOLDER), genesis).context("opening the consensus log")?;
         let reach = Arc::new(Reach::new(inbox.chain().clone(), store.clone()));
         let others = (0..).zip(&args.replicas).filter(|(other, _)| *other != seat);
-        let peers = others.map(|(seat, url)| Peer::new(seat, url, secret, reach.clone(), inbox.clone()));
+        let peers = others.map(|(seat, url)| Peer::new(seat, url, secret, reach.clone()));
         let peers = Peers(peers.collect::<Result<_, _>>()?);
-        let (proposed, engine, heard_of, is_stalled, lender, fetching) = Default::default();
+        let (proposed, engine, heard_of, is_stalled, is_current, lender, fetching) = Default::default();
         let level_at = Mutex::new(Instant::now());
         let replica = Self {
             seat,
@@ -176,6 +178,7 @@ impl Replica {
             heard_of,
             level_at,
             is_stalled,
+            is_current,
             awaits_a_restore: args.data.join(LOST_FILE).try_exists()?.into(),
             folder: args.data.clone(),
             lender,
@@ -255,15 +258,16 @@ impl Replica {
     async fn keep_level(&self, node: &Parts) -> anyhow::Result<()> {
         loop {
             let asked_at = Instant::now();
-            if let Ok(((sequence, number), _)) = self.ask_leader(Request::Head, || self.head_here()).await
+            if let Ok(((sequence, floor), _)) = self.ask_leader(Request::Head, || self.head_here()).await
                 && sequence > 0
             {
-                let is_level = |view: &View| {
-                    view.head().stamp.sequence >= sequence && view.finalized() + view.rules().depth >= number
-                };
+                let is_level =
+                    |view: &View| view.head().stamp.sequence >= sequence && view.finalized() >= floor;
                 self.inbox.chain().when(is_level).await;
                 *self.level_at.lock() = asked_at;
-                if asked_at.elapsed() < LEVEL_WITHIN {
+                if asked_at.elapsed() < LEVEL_WITHIN && !node.is_ready() {
+                    self.is_current.store(true, Relaxed);
+                    node.witnesses.note_in(&self.folder).await?;
                     node.mark_ready();
                 }
             }
@@ -273,17 +277,18 @@ impl Replica {
 
     /// No node has called a higher block final before this call.
     pub async fn highest_final(&self) -> anyhow::Result<u64> {
-        let ((_, head), _) = self.ask_leader(Request::Head, || self.head_here()).await?;
-        Ok(head.saturating_sub(self.inbox.chain().view().rules().depth))
+        let ((_, floor), _) = self.ask_leader(Request::Head, || self.head_here()).await?;
+        Ok(floor)
     }
 
-    /// The sequence and height of a head that includes all that was committed before the call. A leader
+    /// The sequence and floor of a head that includes all that was committed before the call. A leader
     /// that has stalled gives none, so that no replica claims to be in touch with a chain that has stopped.
     async fn head_here(&self) -> anyhow::Result<(u64, u64)> {
         ensure!(!self.is_stalled.load(Relaxed), "blocks have stopped");
+        ensure!(self.is_current.load(Relaxed), "the witnesses have not answered");
         self.confirm_leadership().await?;
         let view = self.inbox.chain().view();
-        Ok((view.head().stamp.sequence, view.head().number()))
+        Ok((view.head().stamp.sequence, view.head().stamp.floor))
     }
 
     /// For how long the chain may have been moving on, or to another fork, without this replica.
@@ -334,15 +339,4 @@ fn config() -> anyhow::Result<Config> {
         ..Config::default()
     };
     Ok(config.validate()?)
-}
-
-fn read_secret(path: &Path) -> anyhow::Result<B256> {
-    let text = fs::read(path).with_context(|| format!("reading {}", path.display()))?;
-    let secret = text.trim_ascii();
-    ensure!(
-        secret.len() >= MIN_SECRET_BYTES,
-        "{} must hold at least {MIN_SECRET_BYTES} bytes",
-        path.display()
-    );
-    Ok(keccak256(secret))
 }

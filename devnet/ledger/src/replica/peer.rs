@@ -24,7 +24,6 @@ use tokio::time::timeout;
 use super::copies::Serial;
 use super::reach::Reach;
 use super::types::{LogId, Mark, Snapshot, Types, Vote};
-use crate::producer::Inbox;
 use crate::store::snapshot::Piece;
 
 pub const PATH: &str = "/replica/v1";
@@ -67,7 +66,7 @@ pub enum Request {
     Piece(u64, Piece),
 }
 
-/// The engine's own type has no wire format. It is sent with what [`Reach::known`] says, and the time.
+/// The engine's own type has no wire format. It is sent with what [`Reach::known`] says.
 #[derive(Serialize, Deserialize)]
 pub enum Appended {
     Through(Option<LogId>),
@@ -91,9 +90,8 @@ pub struct Peer {
     pub url: Url,
     /// Held while a heartbeat is overdue. Each further append would make the follower put off its election.
     silence: Arc<Mutex<()>>,
-    /// These two are the caller's.
+    /// The caller's.
     reach: Arc<Reach>,
-    inbox: Arc<Inbox>,
     secret: B256,
     /// For the replicas' own calls, which are few.
     client: Client,
@@ -112,13 +110,7 @@ struct ClientTraffic {
 }
 
 impl Peer {
-    pub fn new(
-        seat: u64,
-        url: &Url,
-        secret: B256,
-        reach: Arc<Reach>,
-        inbox: Arc<Inbox>,
-    ) -> anyhow::Result<Self> {
+    pub fn new(seat: u64, url: &Url, secret: B256, reach: Arc<Reach>) -> anyhow::Result<Self> {
         let client = || veilpay_node::http::builder().connect_timeout(QUICK).build();
         let [submissions, nonces, copies] = [MAX_CALLS_IN_FLIGHT; 3].map(Semaphore::new);
         Ok(Self {
@@ -127,7 +119,6 @@ impl Peer {
             silence: Arc::default(),
             refused_bytes: Arc::default(),
             reach,
-            inbox,
             secret,
             client: client()?,
             for_clients: Arc::new(ClientTraffic { client: client()?, submissions, nonces, copies }),
@@ -177,7 +168,7 @@ impl Peer {
     async fn append(
         &self,
         request: AppendEntriesRequest<Types>,
-    ) -> Result<(Appended, Mark, Duration), Unreachable<Types>> {
+    ) -> Result<(Appended, Mark), Unreachable<Types>> {
         drop(self.silence.lock().await);
         if !request.entries.is_empty() {
             return self.engine_call(Request::Append(request), BULKY).await;
@@ -208,8 +199,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let (appended, known, time) = self.append(request).await?;
-        self.inbox.hear_time(self.seat, time);
+        let (appended, known) = self.append(request).await?;
         self.reach.hear_of(known);
         Ok(match appended {
             Appended::Through(_) if self.reach.falls_short() => {

@@ -61,7 +61,6 @@ pub struct Status {
     genesis: Option<B256>,
     /// The newest block that is final both here and at the asker.
     common_final: (u64, Option<B256>),
-    time: Duration,
 }
 
 impl Replica {
@@ -78,7 +77,6 @@ impl Replica {
             logs,
             genesis: view.hash_of(0)?,
             common_final: (number, view.hash_of(number)?),
-            time: self.inbox.own_time(),
         })
     }
 
@@ -242,7 +240,6 @@ impl Replica {
         } else if hash != view.hash_of(number)? {
             Err(Alarm(format!("{url} and this replica differ on finalized block {number}")).into())
         } else {
-            self.inbox.hear_time(peer.seat, status.time);
             Ok(status)
         })
     }

@@ -60,7 +60,7 @@ async fn answer(replica: Arc<Replica>, request: Request) -> anyhow::Result<Vec<u
             let is_gap = request.prev_log_id.is_some_and(|it| it.index > replica.store.last_log_id().index);
             request.leader_commit = request.leader_commit.min(last).filter(|_| !is_gap);
             let appended = Appended::from(replica.engine()?.append_entries(request).await?);
-            encode((appended, replica.reach.known(), replica.inbox.own_time()))
+            encode((appended, replica.reach.known()))
         }
         Request::PreVote(request) | Request::Vote(request) if !replica.may_elect(request.last_log_id) => {
             encode(VoteResponse::<super::Types>::new(replica.store.state().vote, None, false))

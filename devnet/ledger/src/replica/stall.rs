@@ -34,7 +34,8 @@ impl Replica {
         loop {
             self.is_stalled.store(late >= PATIENCE_CHECKS, Relaxed);
             sleep(CHECK_EVERY).await;
-            if head != sequence() {
+            // No successor could do better while the witnesses are away.
+            if head != sequence() || self.inbox.chain().view().holds_back_too_much() {
                 (head, due, late, late_alone) = (sequence(), Instant::now() + interval, 0, 0);
             } else if Instant::now() >= due {
                 let successor = self.best_follower_with_whole_log(raft);

@@ -114,12 +114,12 @@ pub fn records_after(view: &View, locator: &[(u64, B256)]) -> anyhow::Result<Vec
     Ok(records(view, ancestor + 1..=view.progress().written)?)
 }
 
-/// Enough of these for one reply. Blocks that are not final go in one piece, so that the asker sees a reorganization
+/// Enough of these for one reply. Blocks that are not settled go in one piece, so that the asker sees a reorganization
 /// all at once.
 pub fn records(view: &View, heights: RangeInclusive<u64>) -> Result<Vec<Bytes>, StoreError> {
     let (mut records, mut bytes) = (Vec::new(), 0);
     for number in heights {
-        if number <= view.finalized() && (bytes >= FULL_REPLY_BYTES || records.len() >= FULL_REPLY_BLOCKS) {
+        if number <= view.settled() && (bytes >= FULL_REPLY_BYTES || records.len() >= FULL_REPLY_BLOCKS) {
             break;
         }
         let record = match view.record(number) {

@@ -3,6 +3,7 @@
 //! [`restore`] makes a folder with the copy's final blocks and [`LOST_FILE`]. The node that first starts on it fills the
 //! lost heights, and then [voids](void_the_past) whatever the lost blocks may have used up or taken back.
 
+mod copy;
 mod grants;
 pub mod lost_code;
 pub mod nonce_floor;
@@ -21,14 +22,16 @@ use veilpay_node::folder::create_whole;
 use crate::block::Block;
 use crate::producer::empty_child;
 use crate::state::State;
-use crate::store::{LOG_FILE, LogCopy, LogEndFile, Segments};
+use crate::store::{LOG_FILE, LogEndFile};
 use crate::view::View;
+use crate::witness::{WitnessOptions, is_witnessed};
+use copy::{CheckedCopy, Kept};
 use lost_code::{CommitteesCode, Releases};
 
 /// Says how high the chain can have got, when its newest blocks are lost.
 pub const LOST_FILE: &str = "blocks.lost";
-/// Holds a random name for one restore, until its first start.
-pub const NAME_FILE: &str = "blocks.restore";
+/// Holds the random name by which witnesses know one restore, until its first start puts that on the chain.
+const NAME_FILE: &str = "blocks.restore";
 /// For clocks that differ, and the block that a node seals at each start.
 const MARGIN_BLOCKS: u64 = 300;
 
@@ -47,6 +50,9 @@ pub struct RestoreArgs {
     /// The highest block that the lost ledger can have reached, if you know it. Too high does no harm
     #[arg(long, value_name = "HEIGHT")]
     pub reached: Option<u64>,
+    /// The ledger's own witnesses, after which it makes nothing final. For a trial, name others
+    #[command(flatten)]
+    pub witness: WitnessOptions,
 }
 
 /// What a restore has kept, and what it has given up.
@@ -56,6 +62,8 @@ pub struct Restored {
     pub through: u64,
     /// False if the copy cannot show that. The block is kept, since the ledger may just have called it final.
     pub was_surely_final: bool,
+    /// Whether witnesses that knew the chain have given it up for this folder.
+    pub has_ended_the_old_ledger: bool,
     /// Its Unix time.
     pub timestamp: u64,
     /// Empty blocks will follow up to this one.
@@ -66,11 +74,25 @@ pub struct Restored {
 
 impl fmt::Display for Restored {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { through, was_surely_final, timestamp, lost_through, committees_code } = self;
+        let Self {
+            through,
+            was_surely_final,
+            has_ended_the_old_ledger,
+            timestamp,
+            lost_through,
+            committees_code,
+        } = self;
         let doubt = match was_surely_final {
             true => "",
             false => {
-                "That last block may not have been final yet, which only a copy by `ledger backup` can show. "
+                "That last block may not have been final yet, which only its witnesses or a copy by `ledger backup` can show. "
+            }
+        };
+        let witnesses = match has_ended_the_old_ledger {
+            true => "The witnesses now accept this folder alone, and the old ledger can make nothing final.",
+            false => {
+                "No witness that knew this chain was told, so the folder starts only with empty ones, as for a trial. \
+                 Nothing stops the old ledger."
             }
         };
         let contracts = match committees_code {
@@ -92,7 +114,7 @@ impl fmt::Display for Restored {
         write!(
             f,
             "Copied and checked every final block through {through}, which was sealed at Unix time {timestamp}. \
-             {doubt}Whatever was in blocks {} to {lost_through} is lost.\n\
+             {doubt}Whatever was in blocks {} to {lost_through} is lost. {witnesses}\n\
              1. Start the ledger on that folder, with its old genesis options: alone, or as the replica in seat 0.\n\
              2. Start all other nodes on empty data folders. Key nodes keep the files beside their identity keys.\n\
              3. Do again all else that was paid or changed since then.\n\
@@ -105,93 +127,57 @@ impl fmt::Display for Restored {
 }
 
 /// Makes the folder whole or not at all.
-pub fn restore(RestoreArgs { from, data, block_ms, reached }: RestoreArgs) -> anyhow::Result<Restored> {
+pub fn restore(
+    RestoreArgs { from, data, block_ms, reached, witness }: RestoreArgs,
+) -> anyhow::Result<Restored> {
     let refuse = |path: &Path, why| anyhow!("{} {why}", path.display()).context(BadConfig);
     ensure!(from.join(LOG_FILE).try_exists()?, refuse(&from, "holds no block log"));
     ensure!(!data.try_exists()?, refuse(&data, "exists, and may hold newer blocks; name a new folder"));
+    let unnamed = "is a node's folder, and only its witnesses know which of its blocks were final; name them";
+    ensure!(witness.names_any() || !is_witnessed(&from), refuse(&from, unnamed));
     let mut restored = None;
     create_whole(&std::path::absolute(data)?, |draft| {
         fs::create_dir_all(draft)?;
         let in_use = File::open(draft)?;
         in_use.try_lock().context("another process is making that folder")?;
         let mut releases = Releases::default();
-        let (last, kept, was_surely_final) = copy_final_blocks(&from, draft, |block| releases.note(block))?;
+        let copy = CheckedCopy::make(&from, draft, |block| releases.note(block))?;
+        let last = &copy.last;
         let since_ms = UNIX_EPOCH.elapsed()?.as_secs().saturating_sub(last.header.timestamp) * 1_000;
         // A quarter more, so that a second restore of this copy passes the heights that the first one filled.
         let estimate = block_ms.map(|ms| last.number() + since_ms / ms * 5 / 4 + MARGIN_BLOCKS);
         let lost_through = reached.max(estimate).filter(|height| *height >= last.number());
         let lost_through = lost_through.ok_or_else(|| refuse(&from, "has blocks beyond --reached"))?;
+        fs::write(draft.join(LOST_FILE), lost_through.to_string())?;
+        let Kept { block: kept, was_surely_final, had_a_mark } = copy.cut_and_mark(draft, &witness)?;
         restored = Some(Restored {
             through: kept.number(),
             was_surely_final,
+            has_ended_the_old_ledger: had_a_mark,
             timestamp: kept.header.timestamp,
             lost_through,
             committees_code: releases.code_at(kept.number()),
         });
-        fs::write(draft.join(NAME_FILE), rand::random::<u128>().to_string())?;
-        anyhow::Ok(fs::write(draft.join(LOST_FILE), lost_through.to_string())?)
+        anyhow::Ok(())
     })?;
     restored.context("another process made the folder meanwhile")
-}
-
-/// Gives the last block that `from` has, the last that is kept, and whether that one is known to be final.
-fn copy_final_blocks(
-    from: &Path,
-    to: &Path,
-    note: impl FnMut(&Block),
-) -> anyhow::Result<(Block, Block, bool)> {
-    let lacks_blocks = |witness: &Path| {
-        format!(
-            "{} is damaged, or shows that the block log has lost its end. Put back the whole files. Or, to give up \
-             the blocks that are missing, move it away and restore again",
-            witness.display()
-        )
-    };
-    // These come first, since a node that runs writes them after the blocks that they speak of.
-    let mut notes = [LogEndFile::in_folder(from), LogEndFile::of_backup(from)];
-    let mut ends = [None, None];
-    for (note, end) in notes.iter_mut().zip(&mut ends) {
-        let exists = note.exists()?;
-        *end = note.read().with_context(|| format!("cannot read {}", note.path().display()))?;
-        ensure!(end.is_some() || !exists, lacks_blocks(note.path()));
-    }
-    let (engine, written) = crate::replica::written_sequence(from);
-
-    for path in Segments::paths(&from.join(LOG_FILE))? {
-        // `fs::copy` would keep the mode of a backup that is read-only.
-        let target = to.join(path.file_name().unwrap_or_default());
-        let copy = || io::copy(&mut File::open(&path)?, &mut File::create_new(target)?);
-        copy().with_context(|| format!("cannot copy {}", path.display()))?;
-    }
-    let log = LogCopy::check(to, note).with_context(|| format!("checking {}", from.display()))?;
-    let last = log.last()?;
-    for (note, end) in notes.iter().zip(ends) {
-        ensure!(end.is_none_or(|end| log.reaches(end)), lacks_blocks(note.path()));
-    }
-    ensure!(last.stamp.sequence >= written, lacks_blocks(&engine));
-
-    // A node may call one more block final than its log shows (see `finality`). A backup has noted whether it did.
-    let [_, final_end] = ends;
-    let (kept, end) = log.cut_after(|block, end| match final_end {
-        Some(noted) => end <= noted.bytes || block.number() <= last.stamp.floor,
-        None => block.number() <= last.stamp.floor + 1,
-    })?;
-    // The blocks that showed these to be final are gone, and this folder may be restored in its turn.
-    LogEndFile::of_backup(to).write(end)?;
-    let was_surely_final = final_end.is_some() || kept.number() <= last.stamp.floor;
-    Ok((last, kept, was_surely_final))
 }
 
 /// Appends blocks that set the mark of a restore and revoke grants, and enough empty ones to make those final.
 pub fn void_the_past(
     view: &mut View,
+    folder: &Path,
     mut append: impl FnMut(&mut View, Block) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let (depth, state) = (view.rules().depth, State::latest(view));
     let now = UNIX_EPOCH.elapsed().unwrap_or_default();
     let floor = nonce_floor::after(state.nonce_floor()?, now)?;
+    let name = match fs::read_to_string(folder.join(NAME_FILE)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+        read => read?.trim().parse().ok(),
+    };
     let mut marked = empty_child(view.head(), depth);
-    marked.state = nonce_floor::set(state.account(nonce_floor::SLOT.0)?, floor, marked.number(), now);
+    marked.state = nonce_floor::set(state.account(nonce_floor::SLOT.0)?, floor, marked.number(), name);
     append(view, marked)?;
 
     let grants = grants::in_force(view).context("looking for the grants that are in force")?;

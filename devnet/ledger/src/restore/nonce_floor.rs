@@ -15,8 +15,8 @@ use crate::state_diff::{Account, StateDiff};
 
 /// Where the state holds the floor. No key or contract can be found for this address, so no transaction writes there.
 pub const SLOT: (Address, U256) = (Address::new(*b"veilpay: nonce floor"), U256::ZERO);
-/// The slot of that address which has the Unix time of the restore, in milliseconds. A floor can lie in the future.
-pub const TIME_SLOT: U256 = U256::from_limbs([2, 0, 0, 0]);
+/// The slot of that address which has the restore's name. Slot 2 may hold something of an earlier release.
+pub const NAME_SLOT: U256 = U256::from_limbs([3, 0, 0, 0]);
 
 /// Returns the slot that a call names, or else slot 0.
 const CODE: Bytes = bytes!("5f35545f5260205ff3");
@@ -35,13 +35,13 @@ pub fn after(previous: u64, unix_time: Duration) -> anyhow::Result<u64> {
 }
 
 /// `holder` is the account of [`SLOT`]. Its next slot gets the height of the restore.
-pub fn set(holder: Account, floor: u64, height: u64, unix_time: Duration) -> StateDiff {
+pub fn set(holder: Account, floor: u64, height: u64, name: Option<u128>) -> StateDiff {
     let (mut state, code_hash) = (StateDiff::default(), keccak256(CODE));
     state.accounts.insert(SLOT.0, Account { code_hash, ..holder });
     state.code.insert(code_hash, CODE);
     state.storage.insert(SLOT, U256::from(floor));
     state.storage.insert((SLOT.0, U256::ONE), U256::from(height));
-    state.storage.insert((SLOT.0, TIME_SLOT), U256::from(unix_time.as_millis()));
+    state.storage.extend(name.map(|name| ((SLOT.0, NAME_SLOT), U256::from(name))));
     state
 }
 

@@ -17,7 +17,6 @@ use super::render::Included;
 use super::simulate::simulate;
 use super::{logs, render, tags};
 use crate::block_reader::BlockReader;
-use crate::certificates;
 use crate::limits::{BASE_FEE_WEI, BLOCK_GAS};
 use crate::mirror::Mirror;
 use crate::node::Node;
@@ -25,7 +24,6 @@ use crate::producer::Inbox;
 use crate::replica::Replica;
 use crate::state::State;
 use crate::store::StoreError;
-use crate::testimony::Testimony;
 use crate::view::View;
 
 const MAX_FEE_HISTORY_BLOCKS: u64 = 1_024;
@@ -34,15 +32,11 @@ const MAX_FEE_PERCENTILES: usize = 100;
 pub async fn handle(node: Arc<Node>, caller: IpAddr, call: Call, hold: Hold) -> Answer {
     node.metrics.called();
     let lanes = &node.lanes;
-    let of_the_source =
-        ["eth_getTransactionByHash", "txpool_contentFrom", certificates::METHOD, Testimony::METHOD];
+    let of_the_source = ["eth_getTransactionByHash", "txpool_contentFrom", "ledger_getWitnesses"];
     if let Some(mirror) = &node.mirror
         && (needs_pool(&call) || of_the_source.contains(&&*call.method))
     {
         return ask_the_source(&node, mirror, caller, &call).await;
-    }
-    if call.method == certificates::METHOD {
-        return exchange_certificates(&node, caller, call.param(0)?).await;
     }
     let outcome = match (&node.replica, needs_pool(&call)) {
         (Some(replica), true) => return use_leaders_pool(replica, &call).await,
@@ -55,9 +49,7 @@ pub async fn handle(node: Arc<Node>, caller: IpAddr, call: Call, hold: Hold) -> 
                 "eth_call" | "eth_estimateGas" | "eth_simulateV1" => {
                     return simulate(&node, caller, call).await;
                 }
-                "eth_getLogs" | "eth_getBlockReceipts" | "txpool_contentFrom" | Testimony::METHOD => {
-                    &lanes.searches
-                }
+                "eth_getLogs" | "eth_getBlockReceipts" | "txpool_contentFrom" => &lanes.searches,
                 "debug_getRawReceipts" => &lanes.raw_receipts,
                 _ => &lanes.reads,
             };
@@ -66,16 +58,6 @@ pub async fn handle(node: Arc<Node>, caller: IpAddr, call: Call, hold: Hold) -> 
         }
     };
     outcome.map_err(RpcError::internal)?
-}
-
-async fn exchange_certificates(node: &Arc<Node>, caller: IpAddr, shown: Bytes) -> Answer {
-    // A replica that is behind has lost nothing.
-    if !node.confirm_finality().await {
-        return Err(RpcError::internal("this replica is out of touch"));
-    }
-    let shared = node.clone();
-    let exchange = move || answer(shared.certifier.exchange(&shared.chain.view(), &shown)?);
-    node.lanes.reads.run_for(caller, exchange).await.map_err(RpcError::internal)?
 }
 
 fn needs_pool(call: &Call) -> bool {
@@ -137,10 +119,6 @@ fn read(node: &Node, call: &Call, hold: Hold) -> Answer {
         logs::search(&node.chain, &call.param(0)?, |log| found.push(log))?;
         return found.finish();
     }
-    if call.method == Testimony::METHOD {
-        let Some(testimonies) = &node.testimonies else { return answer(()) };
-        return answer(testimonies.hear(node, call.param(0)?, call.param(1)?)?);
-    }
     let view = &*node.chain.view();
     let account = || tags::sender(view, call.param(0)?, call.param(1)?);
     let named_block = || tags::reader(view, call.param(0)?);
@@ -182,6 +160,7 @@ fn read(node: &Node, call: &Call, hold: Hold) -> Answer {
             let ceiling = logged.max(view.head().number()).saturating_sub(view.rules().depth);
             answer([view.finalized(), ceiling].map(U64::from))
         }
+        "ledger_getWitnesses" => answer(node.witness_report()),
         "eth_getBlockTransactionCountByNumber" | "eth_getBlockTransactionCountByHash" => {
             answer(named_block()?.map(|block| U64::from(block.transaction_hashes().len())))
         }
@@ -212,7 +191,7 @@ fn read(node: &Node, call: &Call, hold: Hold) -> Answer {
     }
 }
 
-pub fn locate(view: &View, transaction: B256) -> Result<Option<(BlockReader, usize)>, RpcError> {
+fn locate(view: &View, transaction: B256) -> Result<Option<(BlockReader, usize)>, RpcError> {
     let Some(number) = view.block_with_transaction(transaction)? else { return Ok(None) };
     Ok(view
         .reader(number)?

@@ -29,14 +29,11 @@ use tokio::time::timeout;
 use tower_http::cors::CorsLayer;
 use veilpay_node::{Meter, caller_at};
 
-use crate::certificates;
 use crate::mirror::STALE_HEADER;
 use crate::node::Node;
 use crate::producer::Deposed;
-use crate::testimony::Testimony;
 use envelope::{Answer, Call, Reply, answer, respond};
 pub use error::RpcError;
-pub use methods::locate;
 
 /// Lets a client see that one of its endpoints has gone on from a backup, and the others have not.
 const RESTORED_HEADER: &str = "ledger-restored";
@@ -76,9 +73,7 @@ async fn call(
     Extension(meter): Extension<Meter>,
     request: Request,
 ) -> Result<Response, StatusCode> {
-    if !node.is_alone() {
-        require_ready(&node)?;
-    }
+    require_ready(&node)?;
     let (head, body) = request.into_parts();
     let declared = head.headers.get(CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
     if declared.is_some_and(|size: usize| size > MAX_REQUEST_BYTES) {
@@ -87,9 +82,6 @@ async fn call(
     // The server bounds what all requests hold together, and cuts off an address that crowds out the others.
     let upload = timeout(UPLOAD_TIMEOUT, to_bytes(body, MAX_REQUEST_BYTES)).await;
     let body = upload.map_err(|_| StatusCode::REQUEST_TIMEOUT)?.map_err(|_| StatusCode::PAYLOAD_TOO_LARGE)?;
-    if !node.is_ready() && !is_awaited_at_the_start(&body) {
-        return Err(StatusCode::SERVICE_UNAVAILABLE);
-    }
 
     let caller = caller_at(from.ip());
     let handle = |call| methods::handle(node.clone(), caller, call, meter.hold());
@@ -106,16 +98,6 @@ async fn call(
         mark => _ = response.headers_mut().insert(RESTORED_HEADER, mark.into()),
     }
     Ok(response)
-}
-
-/// A lone node may wait for other nodes' word before it seals a block.
-fn is_awaited_at_the_start(body: &[u8]) -> bool {
-    #[derive(serde::Deserialize)]
-    struct Named<'a> {
-        method: &'a str,
-    }
-    serde_json::from_slice(body)
-        .is_ok_and(|Named { method }| [certificates::METHOD, Testimony::METHOD].contains(&method))
 }
 
 fn is_stale(node: &Node) -> bool {
@@ -168,6 +150,8 @@ async fn readiness(State(node): State<Arc<Node>>, uri: Uri) -> (StatusCode, &'st
     let view = node.chain.view();
     let trouble = if node.replica.as_ref().is_some_and(|replica| !replica.has_joined()) {
         "waiting to hear from every replica\n"
+    } else if !node.is_ready() && node.mirror.is_none() && !node.witnesses.are_enough() {
+        "waiting for witnesses\n"
     } else if !node.is_ready() {
         "catching up\n"
     } else if view.log().is_damaged() && uri.query() != Some("alone") {

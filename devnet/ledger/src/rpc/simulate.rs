@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use alloy_consensus::{Header, TxType};
 use alloy_eips::BlockId;
@@ -36,8 +36,9 @@ const FIRST_TRY: Duration = Duration::from_millis(10);
 pub async fn simulate(node: &Node, caller: IpAddr, call: Call) -> Answer {
     let call = Arc::new(call);
     let attempt = |allowance| {
-        let (inbox, call) = (node.inbox.clone(), call.clone());
-        move || carry_out(&inbox.chain().view(), inbox.now().as_secs(), &call, allowance)
+        let (chain, call) = (node.chain.clone(), call.clone());
+        let now = node.witnesses.now().unwrap_or_else(|| UNIX_EPOCH.elapsed().unwrap_or_default());
+        move || carry_out(&chain.view(), now.as_secs(), &call, allowance)
     };
     match node
         .lanes

@@ -94,7 +94,7 @@ struct Told(VecDeque<Arc<Block>>);
 
 impl Told {
     fn all_of(view: &View) -> Self {
-        Self(view.recent().filter(|block| block.number() >= view.finalized()).cloned().collect())
+        Self(view.recent().filter(|block| block.number() >= view.settled()).cloned().collect())
     }
 
     fn last(&self) -> &Block {
@@ -113,7 +113,7 @@ impl Told {
             return self.0.pop_back_if(|_| can_go_back).map(|block| (block, true));
         }
         let next = view.recent_block(number + 1)?;
-        self.0.retain(|block| block.number() >= view.finalized());
+        self.0.retain(|block| block.number() >= view.settled());
         self.0.push_back(next.clone());
         Some((next.clone(), false))
     }

@@ -109,10 +109,6 @@ impl LogReader {
         found.expect("the sender is borrowed, so it is alive")
     }
 
-    pub fn salt(&self) -> Salt {
-        self.preamble
-    }
-
     pub fn end_after(&self, location: Location) -> LogEnd {
         LogEnd { salt: self.preamble, bytes: location.end() }
     }

@@ -3,6 +3,8 @@
 use std::collections::VecDeque;
 use std::path::Path;
 
+use alloy_primitives::B256;
+
 use super::log::Log;
 use super::log_end::LogEnd;
 use super::{LOG_FILE, Location, StoreError};
@@ -15,18 +17,30 @@ const REMEMBERED_RECORDS: usize = 1 << 16;
 pub struct LogCopy {
     log: Log,
     newest: VecDeque<Location>,
+    /// The end of the chain, without the blocks that were replaced.
+    chain: VecDeque<(u64, B256)>,
 }
 
 impl LogCopy {
     /// Shows `note` every block, and cuts off one that was being written when the copy was made.
     pub fn check(folder: &Path, mut note: impl FnMut(&Block)) -> Result<Self, StoreError> {
         let (mut log, mut newest) = (Log::open(&folder.join(LOG_FILE), 0)?, VecDeque::new());
+        let mut chain = VecDeque::new();
         while let Some((location, record)) = log.next_block()? {
-            note(&crate::record::decode(&record, &NEW_BLOCKS)?);
+            let block = crate::record::decode(&record, &NEW_BLOCKS)?;
+            note(&block);
+            while chain.pop_front_if(|(number, _)| *number >= block.number()).is_some() {}
+            chain.push_front((block.number(), block.hash));
+            chain.truncate(REMEMBERED_RECORDS);
             newest.push_front(location);
             newest.truncate(REMEMBERED_RECORDS);
         }
-        Ok(Self { log, newest })
+        Ok(Self { log, newest, chain })
+    }
+
+    /// Whether this is one of the chain's newest blocks.
+    pub fn ends_with(&self, number: u64, hash: B256) -> bool {
+        self.chain.contains(&(number, hash))
     }
 
     pub fn last(&self) -> Result<Block, StoreError> {

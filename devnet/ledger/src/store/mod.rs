@@ -11,7 +11,6 @@ mod ranges;
 mod recovery;
 mod segments;
 pub mod snapshot;
-mod witness;
 
 use std::error::Error;
 use std::io;
@@ -25,7 +24,6 @@ pub use log_copy::LogCopy;
 pub use log_end::{LogEnd, LogEndFile};
 pub use recovery::{first_block_in, recover};
 pub use segments::Segments;
-pub use witness::keep_witnessed;
 
 pub const LOG_FILE: &str = "blocks.log";
 const INDEX_FOLDER: &str = "index";

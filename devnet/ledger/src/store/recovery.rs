@@ -23,7 +23,7 @@ use veilpay_node::folder::{check_is_own, is_of_a_database};
 use super::keeper::Disk;
 use super::log::{self, Log};
 use super::log_end::LogEndFile;
-use super::{INDEX_FOLDER, Index, LOG_FILE, Location, MustReopen, Segments, StoreError, snapshot, witness};
+use super::{INDEX_FOLDER, Index, LOG_FILE, Location, MustReopen, Segments, StoreError, snapshot};
 use crate::Args;
 use crate::block::Block;
 use crate::finality::Rules;
@@ -34,18 +34,22 @@ use crate::view::View;
 
 /// Some thousands of empty blocks share a sync.
 const REPLAY_BATCH_BYTES: usize = 1 << 20;
+/// An earlier release left it in a folder that it had found to be old. New witnesses cannot know that.
+const OUTDATED_FILE: &str = "blocks.outdated";
 const LOCK_TRIES: u32 = 100;
 const LOCK_PAUSE: Duration = Duration::from_millis(10);
 
-const IF_END_IS_LOST: &str = "final blocks may be lost. Put back the whole files. Or, to go on from what is left \
-                              and let empty blocks take their place, delete blocks.end and index/, and write the \
-                              highest block that the chain can have reached into blocks.lost";
+const IF_END_IS_LOST: &str = "final blocks may be lost. Put back the whole files. Or, to go on from what is left, \
+                              move blocks.end away, and make a new folder from this one with `veilpay ledger restore`";
 
 /// Opens the node's folder, and replays the blocks that the log has and the index lacks.
 pub fn recover(args: &Args, genesis: Block, stop: &CancellationToken) -> anyhow::Result<(View, Disk, Index)> {
     let (folder, is_alone) = (&args.data, args.is_alone());
     let lock = lock(folder)?;
-    crate::certificates::check_folder(folder)?;
+    ensure!(
+        !folder.join(OUTDATED_FILE).try_exists()?,
+        anyhow!("it is an old copy, as its {OUTDATED_FILE} says").context(BadConfig)
+    );
     check_is_own(&folder.join(INDEX_FOLDER), is_of_a_database)?;
     if !args.replicas.is_empty() {
         snapshot::install(folder)?;
@@ -56,15 +60,9 @@ pub fn recover(args: &Args, genesis: Block, stop: &CancellationToken) -> anyhow:
         None => Log::open(&folder.join(LOG_FILE), 0),
     };
     let mut log = log.map_err(|error| answer_to(error.into(), args))?;
-    let is_restored = folder.join(LOST_FILE).try_exists()?;
-    let restore = if is_restored { witness::RestoreNote::check(args)? } else { None };
     args.segment_mb.inspect(|mb| log.limit_segments(u64::from(mb.get()) << 20));
     let (view, index) =
         replay(args, &mut log, end_file.as_mut(), genesis, stop).map_err(|it| answer_to(it, args))?;
-    if !is_restored {
-        witness::check(args, &view)?;
-    }
-    restore.map_or(Ok(()), witness::RestoreNote::write)?;
     let min_free_bytes = args.min_free_bytes();
     Ok((
         view,
@@ -202,7 +200,7 @@ fn replay(
         verdict => verdict?,
     };
     if was_restored && (end_file.is_some() || leads_a_restore) {
-        void_the_past(&mut view, |view, block| {
+        void_the_past(&mut view, &args.data, |view, block| {
             let record = block.encode()?;
             adopt(view, located(log.append(&record)?, &record)?)
         })?;
@@ -318,8 +316,8 @@ fn fill_lost_heights(
     };
     let reached = reached.filter(|&reached| reached >= kept).ok_or_else(|| {
         anyhow!(
-            "the log ends at block {kept}, and later blocks may be lost. Write the highest block that the chain can \
-             have reached into {LOST_FILE}, as a number no lower than that. Too high does no harm"
+            "the log ends at block {kept}, and later blocks may be lost, beyond any that {LOST_FILE} names. Make a new \
+             folder from this one with `veilpay ledger restore`"
         ).context(BadConfig)
     })?;
     tracing::warn!(kept, reached, "empty blocks take the place of those that were lost");

@@ -10,8 +10,9 @@ use alloy_primitives::{B256, U64, U256, b256};
 use alloy_rpc_types_eth::Log;
 use rand::RngCore;
 use serde_json::{Value, json};
-use veilpay_ledger::{Args, BackupArgs, RestoreArgs, back_up, restore};
+use veilpay_ledger::{Args, BackupArgs, back_up, restore};
 
+use crate::backups::restore_args;
 use crate::harness::*;
 use crate::network::Network;
 
@@ -85,12 +86,7 @@ async fn a_log_in_segments_can_be_archived_backed_up_while_it_runs_and_restored(
     let second = names.filter(|name| name.starts_with("blocks.0")).min().unwrap();
     for name in ["blocks.log", &second] {
         fs::rename(site.path("ledger").join(name), site.path(name)).unwrap();
-        let lacking = RestoreArgs {
-            from: site.path("ledger"),
-            data: site.path("no"),
-            block_ms: Some(20),
-            reached: None,
-        };
+        let lacking = restore_args(&site, "ledger", "no", 20);
         assert!(restore(lacking).is_err() && !site.path("no").exists());
         std::os::unix::fs::symlink(site.path(name), site.path("ledger").join(name)).unwrap();
     }
@@ -105,8 +101,7 @@ async fn a_log_in_segments_can_be_archived_backed_up_while_it_runs_and_restored(
     };
     let (reached, nonce) = assert_has_all(args).await;
     for (from, to) in [("backup", "one"), ("ledger", "other")] {
-        let args =
-            || RestoreArgs { from: site.path(from), data: site.path(to), block_ms: Some(20), reached: None };
+        let args = || restore_args(&site, from, to, 20);
         restore(args()).unwrap();
         assert!(restore(args()).is_err());
         let restored = assert_has_all(site.args(to, 20)).await;

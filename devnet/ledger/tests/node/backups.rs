@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use veilpay_ledger::{Args, BackupArgs, Copied, RestoreArgs, Restored};
+use veilpay_ledger::{Args, BackupArgs, Copied, RestoreArgs, Restored, WitnessOptions};
 
 use crate::age::bulky;
 use crate::harness::*;
@@ -17,9 +17,20 @@ pub async fn back_up(site: &Site, source: &Client, to: &str) -> anyhow::Result<C
     veilpay_ledger::back_up(BackupArgs { from: vec![source.url.parse()?], to: site.path(to) }).await
 }
 
+/// As a trial, with a witness that knows nothing.
 pub fn restore(site: &Site, from: &str, to: &str) -> anyhow::Result<Restored> {
-    let (from, data) = (site.path(from), site.path(to));
-    veilpay_ledger::restore(RestoreArgs { from, data, block_ms: Some(1_000), reached: None })
+    veilpay_ledger::restore(restore_args(site, from, to, 1_000))
+}
+
+pub fn restore_args(site: &Site, from: &str, to: &str, block_ms: u64) -> RestoreArgs {
+    let witness = WitnessOptions::beside(site.path(&format!("trial-{}", rand::random::<u32>())));
+    RestoreArgs {
+        from: site.path(from),
+        data: site.path(to),
+        block_ms: Some(block_ms),
+        reached: None,
+        witness,
+    }
 }
 
 pub fn in_segments(site: &Site) -> Args {

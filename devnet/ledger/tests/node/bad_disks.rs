@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use crate::harness::*;
 use crate::network::*;
-use crate::witness::Witness;
+use crate::observer::Observer;
 
 #[tokio::test]
 async fn a_leader_whose_disk_freezes_with_its_log_lines_hands_over() {
     let network = Network::with_disks_from("frozen_disk").await;
-    let witness = Witness::start(&network.clients);
+    let observer = Observer::start(&network.clients);
     let [leader, follower, _] = network.seats().await;
     network.hang_disk(leader);
     let (frozen, follower) = (&network.clients[leader], &network.clients[follower]);
@@ -18,7 +18,7 @@ async fn a_leader_whose_disk_freezes_with_its_log_lines_hands_over() {
     eventually("the frozen replica to step down", has_stepped_down).await;
 
     network.mend_disk(leader);
-    witness.check(&network.clients).await;
+    observer.check(&network.clients).await;
 }
 
 #[tokio::test]

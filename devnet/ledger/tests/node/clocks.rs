@@ -4,16 +4,20 @@ use std::time::SystemTime;
 
 use crate::harness::*;
 use crate::network::*;
+use crate::panel::Panel;
 
 /// The node's clock is a day fast for some blocks, and is then put right.
 async fn assert_no_trace_of_a_fast_clock(is_fast_from_the_start: bool) {
     let (site, addr, mut command) = (Site::new(), free_addr(), limitable());
     let (client, flag) = (Client::new(addr), site.path("fast"));
     command.env("LD_PRELOAD", site.build_library("fast_clock")).env("FAST_CLOCK", &flag);
+    // A witness beside the node has its clock, and sees only a leap.
+    let panel = is_fast_from_the_start.then(|| Panel::start(&site));
     if is_fast_from_the_start {
         std::fs::write(&flag, "").unwrap();
     }
-    let _process = site.spawn_with(command, "ledger", addr, &[]);
+    let _process =
+        site.spawn_with(command, "ledger", addr, &Vec::from_iter(panel.iter().flat_map(Panel::flags)));
     client.ready().await;
     std::fs::write(&flag, "").unwrap();
     client.reach("latest", client.height("latest").await + 3).await;
@@ -22,7 +26,7 @@ async fn assert_no_trace_of_a_fast_clock(is_fast_from_the_start: bool) {
     assert_is_not_ahead(&client).await;
 }
 
-pub async fn assert_is_not_ahead(client: &Client) {
+async fn assert_is_not_ahead(client: &Client) {
     let timestamp = client.block("latest").await.header.timestamp;
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
     assert!(timestamp < now + 60, "blocks are {} s ahead", timestamp - now);
@@ -70,7 +74,18 @@ async fn blocks_do_not_follow_a_replica_that_starts_with_a_wrong_clock_and_then_
 }
 
 #[tokio::test]
-#[should_panic(expected = "s ahead")] // Known issue: ledger-clock-jump
 async fn blocks_do_not_follow_a_clock_that_is_wrong_when_the_node_starts() {
     assert_no_trace_of_a_fast_clock(true).await;
+}
+
+#[tokio::test]
+async fn blocks_do_not_follow_replicas_whose_clocks_are_all_wrong_from_their_start() {
+    let mut network = Network::with_clocks_that_can_be_fast().await;
+    (0..3).for_each(|seat| network.kill(seat));
+    (0..3).for_each(|seat| network.make_clock_fast(seat));
+    (0..3).for_each(|seat| network.start(seat));
+    network.ready().await;
+    let client = &network.clients[0];
+    client.reach("latest", client.height("latest").await + 3).await;
+    assert_is_not_ahead(client).await;
 }

@@ -10,8 +10,9 @@ use alloy_primitives::{Bytes, TxKind, U64, bytes};
 use alloy_rpc_types_eth::Block;
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use veilpay_ledger::Args;
+use veilpay_ledger::{Args, RestoreArgs, WitnessOptions};
 
+use crate::backups::restore_args;
 use crate::harness::*;
 use crate::network::*;
 
@@ -249,11 +250,15 @@ async fn a_lone_node_that_may_have_lost_a_block_refuses_to_start_until_the_loss_
     for damage in damages {
         damage();
         let reason = lone.assert_refuses(lone.0.args("ledger", 20)).await;
-        assert!(reason.contains("delete blocks.end and index/"), "{reason}");
+        assert!(reason.contains("move blocks.end away"), "{reason}");
         fs::remove_file(&end).ok();
-        fs::remove_dir_all(lone.path("index")).unwrap();
-        fs::write(lone.path("blocks.lost"), lone.2.to_string()).unwrap();
-        lone.0.start(20).await.0.stop().await.unwrap();
+        // Without any block, only a backup is left.
+        let from = if log.metadata().is_ok_and(|log| log.len() > 0) { "ledger" } else { "whole" };
+        let witness = WitnessOptions::beside(lone.path("witness"));
+        let args = RestoreArgs { witness: witness.clone(), ..restore_args(&lone.0, from, "restored", 1_000) };
+        veilpay_ledger::restore(args).unwrap();
+        start(Args { witness, ..lone.0.args("restored", 20) }).await.0.stop().await.unwrap();
+        fs::remove_dir_all(lone.0.path("restored")).unwrap();
         lone.undo_damage();
     }
 }
@@ -267,7 +272,7 @@ async fn a_restored_log_gets_no_transaction_at_a_height_that_was_lost() {
     for wrong in [None, Some(""), Some("1")] {
         wrong.inspect(|text| fs::write(&lost, text).unwrap());
         let reason = lone.assert_refuses(lone.0.args("ledger", 20)).await;
-        assert!(reason.contains("into blocks.lost"), "{reason}");
+        assert!(reason.contains("that blocks.lost names"), "{reason}");
     }
 
     fs::write(&lost, format!("{reached}\n")).unwrap();

@@ -10,26 +10,26 @@ use tokio::time::sleep;
 use veilpay_ledger::Args;
 
 use crate::harness::*;
-use crate::witness::Witness;
+use crate::observer::Observer;
 
 #[tokio::test]
 async fn finality_survives_kills_at_any_moment_under_load_and_reorganizations() {
     let (site, addr, control) = (Site::new(), free_addr(), free_addr());
     let (client, flags) = (Client::new(addr), ["--control".into(), control.to_string()]);
-    let mut witness = Witness::start(from_ref(&client));
-    witness.reorganize(Client::new(control));
+    let mut observer = Observer::start(from_ref(&client));
+    observer.reorganize(Client::new(control));
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     for round in 0..30 {
         let _process = site.spawn("ledger", addr, &flags);
         // Every third kill comes while the node is starting.
         if round % 3 != 2 {
-            witness.see_progress(3).await;
+            observer.see_progress(3).await;
         }
         sleep(Duration::from_millis(rng.gen_range(0..60))).await;
     }
     let _process = site.spawn("ledger", addr, &flags);
-    witness.see_progress(1).await;
-    witness.check(&[client]).await;
+    observer.see_progress(1).await;
+    observer.check(&[client]).await;
 }
 
 #[tokio::test]
@@ -50,14 +50,14 @@ async fn a_node_that_is_killed_while_it_creates_its_index_starts_again() {
 async fn a_lost_index_is_rebuilt_from_the_log() {
     let (site, addr) = (Site::new(), free_addr());
     let client = Client::new(addr);
-    let witness = Witness::start(from_ref(&client));
+    let observer = Observer::start(from_ref(&client));
     let process = site.spawn("ledger", addr, &[]);
-    witness.see_progress(40).await;
+    observer.see_progress(40).await;
     drop(process);
     std::fs::remove_dir_all(site.path("ledger/index")).unwrap();
     let _process = site.spawn("ledger", addr, &[]);
-    witness.see_progress(1).await;
-    witness.check(&[client]).await;
+    observer.see_progress(1).await;
+    observer.check(&[client]).await;
 }
 
 #[cfg(target_os = "linux")]

@@ -8,13 +8,13 @@ use tokio::time::sleep;
 
 use crate::harness::*;
 use crate::network::*;
-use crate::witness::Witness;
+use crate::observer::Observer;
 
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn a_leader_whose_disk_hangs_hands_over_and_says_that_it_is_not_ready() {
     let network = Network::with_disks_that_can_hang().await;
-    let witness = Witness::start(&network.clients);
+    let observer = Observer::start(&network.clients);
     let [leader, follower, _] = network.seats().await;
     let (hung, follower) = (&network.clients[leader], &network.clients[follower]);
     network.hang_disk(leader);
@@ -22,7 +22,7 @@ async fn a_leader_whose_disk_hangs_hands_over_and_says_that_it_is_not_ready() {
     eventually("the hung replica to say so", async || (!hung.is_ready().await).then_some(())).await;
 
     network.mend_disk(leader);
-    witness.check(&network.clients).await;
+    observer.check(&network.clients).await;
 }
 
 #[cfg(target_os = "linux")]
@@ -125,15 +125,15 @@ async fn wipe_once_heard_from(network: &mut Network, [leader, first, second]: [u
 #[tokio::test]
 async fn replicas_do_not_wait_for_an_uncommitted_entry_that_was_wiped() {
     let mut network = Network::with_links().await;
-    let witness = Witness::start(&network.clients);
-    witness.see_progress(DEPTH).await;
+    let observer = Observer::start(&network.clients);
+    observer.see_progress(DEPTH).await;
     let seats @ [_, first, second] = network.seats().await;
     [first, second].into_iter().for_each(|seat| network.kill(seat));
     // The leader logs a block that nobody else gets.
     sleep(Duration::from_millis(1_500)).await;
 
     wipe_once_heard_from(&mut network, seats).await;
-    witness.check(&network.clients).await;
+    observer.check(&network.clients).await;
 }
 
 #[tokio::test]

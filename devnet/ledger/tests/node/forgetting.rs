@@ -5,7 +5,7 @@ use tokio::time::sleep;
 
 use crate::harness::*;
 use crate::network::*;
-use crate::witness::Witness;
+use crate::observer::Observer;
 
 /// Cuts off the leader, lets the others finalize blocks without it, and takes the disk of the new leader's follower.
 /// Returns the seats of the old leader, the new one and that follower.
@@ -23,7 +23,7 @@ async fn depose_and_forget(network: &mut Network, lose_disk: fn(&mut Network, us
 #[tokio::test]
 async fn a_wiped_replica_does_not_follow_a_leader_that_it_had_helped_to_depose() {
     let mut network = Network::with_links().await;
-    let witness = Witness::start(&network.clients);
+    let observer = Observer::start(&network.clients);
     let [old, new, follower] = depose_and_forget(&mut network, Network::wipe).await;
     let deposed = network.clients[old].clone();
     let (head, term) = (deposed.height("latest").await, deposed.metric("term").await);
@@ -41,7 +41,7 @@ async fn a_wiped_replica_does_not_follow_a_leader_that_it_had_helped_to_depose()
     eventually("the old leader to learn of the new term", is_corrected).await;
 
     network.heal();
-    witness.check(&network.clients).await;
+    observer.check(&network.clients).await;
 }
 
 /// To the two that meet here, it looks as if the leader had only lost both followers and got one back. An empty disk
@@ -54,7 +54,7 @@ async fn a_restarted_replica_and_one_other_are_no_majority_while_the_third_is_si
 async fn meet_without_the_third(lose_disk: fn(&mut Network, usize)) {
     let mut network = Network::with_links().await;
     network.copy_disks().await;
-    let witness = Witness::start(&network.clients);
+    let observer = Observer::start(&network.clients);
     let [old, new, follower] = depose_and_forget(&mut network, lose_disk).await;
     let deposed = network.clients[old].clone();
     let head = deposed.height("latest").await;
@@ -67,7 +67,7 @@ async fn meet_without_the_third(lose_disk: fn(&mut Network, usize)) {
     assert_eq!(deposed.height("latest").await, head, "the deposed leader has forked the chain");
 
     network.heal();
-    witness.check(&network.clients).await;
+    observer.check(&network.clients).await;
 }
 
 #[cfg(target_os = "linux")]

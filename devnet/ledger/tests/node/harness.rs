@@ -222,6 +222,9 @@ impl Site {
                 command.args(default);
             }
         }
+        if !flags.iter().any(|flag| flag.starts_with("--witness")) {
+            command.arg("--witness-beside").arg(self.path(name).join("witness"));
+        }
         Process(command.args(flags).stderr(Stdio::null()).spawn().unwrap())
     }
 }

@@ -5,7 +5,6 @@ mod backups;
 #[cfg(target_os = "linux")]
 mod bad_disks;
 #[cfg(target_os = "linux")]
-mod certificates;
 mod clocks;
 mod crowding;
 mod damage;
@@ -19,6 +18,9 @@ mod link;
 mod malformed;
 mod mirrors;
 mod network;
+mod observer;
+mod old_copies;
+mod panel;
 mod read_index;
 mod refusals;
 mod reorgs;
@@ -27,7 +29,6 @@ mod restores;
 mod rpc;
 mod side_disks;
 mod stuffing;
-mod testimony;
 mod tools;
 mod wallets;
-mod witness;
+mod witnesses;

@@ -7,7 +7,7 @@ use veilpay_ledger::{Args, Ledger};
 
 use crate::harness::*;
 use crate::network::*;
-use crate::witness::Witness;
+use crate::observer::Observer;
 
 pub fn mirror_of(site: &Site, name: &str, sources: &[Client]) -> Args {
     let mirror_of = sources.iter().map(|source| source.url.parse().unwrap()).collect();
@@ -32,13 +32,13 @@ async fn mirrors_take_transactions_and_keep_every_final_block_through_forks_fail
     let (mirror, first) = start_ready(args.clone()).await;
     let (_second, second) =
         start_ready(mirror_of(&network.site, "second", std::slice::from_ref(&first))).await;
-    let mut witness = Witness::start(&[first.clone(), second.clone()]);
-    network.controls.into_iter().for_each(|control| witness.reorganize(Client::new(control)));
-    witness.see_progress(4 * DEPTH).await;
+    let mut observer = Observer::start(&[first.clone(), second.clone()]);
+    network.controls.into_iter().for_each(|control| observer.reorganize(Client::new(control)));
+    observer.see_progress(4 * DEPTH).await;
 
     for seat in 0..3 {
         network.signal(seat, Signal::STOP);
-        witness.see_progress(2 * DEPTH).await;
+        observer.see_progress(2 * DEPTH).await;
         network.kill(seat);
         network.start(seat);
         network.ready().await;
@@ -46,8 +46,8 @@ async fn mirrors_take_transactions_and_keep_every_final_block_through_forks_fail
     mirror.stop().await.unwrap();
     std::fs::remove_dir_all(&args.data).unwrap();
     let _mirror = start_ready(args).await;
-    witness.see_progress(4 * DEPTH).await;
-    witness.check(&[first, second, network.clients[0].clone()]).await;
+    observer.see_progress(4 * DEPTH).await;
+    observer.check(&[first, second, network.clients[0].clone()]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -10,6 +10,7 @@ use veilpay_ledger::Args;
 use crate::harness::*;
 use crate::link::Link;
 pub use crate::link::Passage;
+use crate::panel::Panel;
 
 /// Long enough for many ticks and for an election, when a test has to see that nothing happens.
 pub const A_WHILE: Duration = Duration::from_secs(2);
@@ -19,6 +20,7 @@ const STOPPED_BLOCK_MS: u64 = 3_600_000;
 
 pub struct Network {
     pub processes: [Option<Process>; 3],
+    pub panel: Panel,
     pub site: Site,
     addrs: [SocketAddr; 3],
     pub controls: [SocketAddr; 3],
@@ -70,8 +72,16 @@ impl Network {
         let clients = addrs.map(Client::new);
         std::fs::write(site.path("secret"), SECRET).unwrap();
         let links = is_linked.then(|| [(); 3].map(|()| clients.each_ref().map(Link::to)));
-        let mut network =
-            Self { processes: Default::default(), site, addrs, controls, clients, block_ms, links };
+        let mut network = Self {
+            processes: Default::default(),
+            panel: Panel::start(&site),
+            site,
+            addrs,
+            controls,
+            clients,
+            block_ms,
+            links,
+        };
         (0..3).for_each(|seat| network.start(seat));
         network.ready().await;
         network
@@ -88,7 +98,10 @@ impl Network {
             Some(links) => links[seat].each_ref().map(|link| link.url.clone()),
             None => self.clients.clone().map(|client| client.url),
         };
+        let [witnesses, their_secret] = self.panel.flags();
         let flags = [
+            witnesses,
+            their_secret,
             format!("--replicas={}", urls.join(",")),
             format!("--seat={seat}"),
             format!("--secret-file={}", self.site.path("secret").display()),
@@ -118,7 +131,7 @@ impl Network {
             replicas: self.clients.iter().map(|client| client.url.parse().unwrap()).collect(),
             seat: Some(seat as u64),
             secret_file: Some(self.site.path("secret")),
-            ..self.site.args(&seat.to_string(), self.block_ms)
+            ..self.panel.args(&self.site, &seat.to_string(), self.block_ms)
         }
     }
 

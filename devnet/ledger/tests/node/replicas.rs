@@ -14,21 +14,21 @@ use veilpay_node::{Alarm, BadConfig};
 
 use crate::harness::*;
 use crate::network::*;
-use crate::witness::Witness;
+use crate::observer::Observer;
 
 #[tokio::test]
 async fn finality_survives_killed_wiped_and_rewound_nodes_under_load_and_reorganizations() {
     let mut network = Network::new().await;
-    let mut witness = Witness::start(&network.clients);
-    network.controls.into_iter().for_each(|control| witness.reorganize(Client::new(control)));
-    witness.see_progress(5).await;
+    let mut observer = Observer::start(&network.clients);
+    network.controls.into_iter().for_each(|control| observer.reorganize(Client::new(control)));
+    observer.see_progress(5).await;
     network.copy_disks().await;
 
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     for (round, rank) in (0..18).zip([0, 1, 0, 2].into_iter().cycle()) {
         // One disk at a time: the last victim has its copy back before the next loses its own.
         network.ready().await;
-        witness.see_progress(DEPTH + 2).await;
+        observer.see_progress(DEPTH + 2).await;
         let seat = network.seats().await[rank];
         sleep(Duration::from_millis(rng.gen_range(0..60))).await;
         match round % 3 {
@@ -38,14 +38,14 @@ async fn finality_survives_killed_wiped_and_rewound_nodes_under_load_and_reorgan
         }
         network.start(seat);
     }
-    witness.see_progress(DEPTH).await;
-    witness.check(&network.clients).await;
+    observer.see_progress(DEPTH).await;
+    observer.check(&network.clients).await;
 }
 
 #[tokio::test]
 async fn blocks_go_on_without_a_leader_that_is_dead_frozen_or_out_of_disk_and_it_comes_back() {
     let mut network = Network::new().await;
-    let witness = Witness::start(&network.clients);
+    let observer = Observer::start(&network.clients);
     for fault in ["kill", "pause", "full disk"] {
         network.ready().await;
         let [leader, follower, _] = network.seats().await;
@@ -70,7 +70,7 @@ async fn blocks_go_on_without_a_leader_that_is_dead_frozen_or_out_of_disk_and_it
             network.start(leader);
         }
     }
-    witness.check(&network.clients).await;
+    observer.check(&network.clients).await;
     for seat in 0..3 {
         let files = || std::fs::read_dir(network.site.path(&format!("{seat}/raft"))).unwrap().count();
         eventually("the engine's log to be trimmed", async || (files() < 40).then_some(())).await;

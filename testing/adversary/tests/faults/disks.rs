@@ -3,12 +3,11 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
-use futures::future::join_all;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use tokio::time::sleep;
 use veilpay_chain::Tag;
 use veilpay_checker::Gap;
-use veilpay_localnet::{Ledger, NodeId, NodePlan, Options, Role};
+use veilpay_localnet::{Ledger, NodeId, Options, Role};
 use veilpay_scenario::FaultKind::{Cut, Kill, Pause, Rewind, Wipe};
 
 use crate::scene::{A_WHILE, Scene, Sum, each, eventually, full};
@@ -104,12 +103,14 @@ async fn values_are_computed_and_read_while_the_ledgers_leader_is_dead_frozen_or
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_ledger_that_rewrites_finalized_blocks_makes_every_node_halt_with_an_alarm() {
-    // Without replicas, a ledger that is given an empty disk makes other blocks at the same heights.
+    // Without replicas, a ledger that is given an empty disk makes other blocks at the same heights, if its
+    // witness is lost too.
     let fault = (NodeId::LEDGER, Wipe);
     let scene = Scene::start(Options::small(), &[fault]).await;
     scene.bed.prepare().await.unwrap();
     scene.user.read(scene.user.compute(100, 5).await).await;
     scene.inflict(&[fault]).await;
+    fs::remove_dir_all(scene.net().plan().witness_dir()).unwrap();
     scene.heal(&[fault]).await;
 
     for node in scene.net().plan().nodes().filter(|node| node.id.role != Role::Ledger) {
@@ -128,11 +129,10 @@ async fn an_old_disk_on_another_machine_costs_a_lone_ledger_only_time() {
     let (net, data) = (scene.net(), scene.net().plan().node(NodeId::LEDGER).data_dir());
     let newest = data.with_file_name("newest");
     scene.bed.prepare().await.unwrap();
-    let before = compute_and_certify(&scene).await;
+    let before = compute_and_read(&scene).await;
     scene.inflict(&[kill]).await;
     fs::rename(&data, &newest).and_then(|()| fs::create_dir(&data)).unwrap();
     scene.inflict(&[fault]).await;
-    fs::write(data.join("blocks.place"), "1").unwrap();
     scene.heal(&[fault, kill]).await;
     eventually("the ledger ends", async || net.exit_status(NodeId::LEDGER).is_some()).await;
     assert_eq!(net.exit_status(NodeId::LEDGER).unwrap().code(), Some(REFUSED));
@@ -146,40 +146,29 @@ async fn an_old_disk_on_another_machine_costs_a_lone_ledger_only_time() {
     assert!(verdict.is_clean_but_for(&[Gap::LateStamp]) && verdict.checked.plaintexts > 0, "{verdict}");
 }
 
-/// Returns once every node has a certificate of the sum's block.
-async fn compute_and_certify(scene: &Scene) -> Sum {
+/// Returns once the sum's block is final.
+async fn compute_and_read(scene: &Scene) -> Sum {
     let sum = scene.user.compute(100, 5).await;
     scene.user.read(sum).await;
-    let certified = async |node: &NodePlan| {
-        let certificates = || fs::read(node.data_dir().join("certificates")).ok();
-        for _ in 0..2 {
-            let before = certificates();
-            eventually("a node has a newer certificate", async || certificates() != before).await;
-        }
-    };
-    join_all(scene.net().plan().nodes().filter(|node| node.id.role != Role::Ledger).map(certified)).await;
     sum
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn running_nodes_halt_a_lone_ledger_that_is_given_an_old_disk() {
+async fn a_lone_ledger_that_is_given_an_old_disk_is_refused_and_halts_no_other_node() {
     let fault = (NodeId::LEDGER, Rewind);
     let scene = Scene::start(Options::small(), &[fault]).await;
     let net = scene.net();
     scene.bed.prepare().await.unwrap();
-    compute_and_certify(&scene).await;
+    compute_and_read(&scene).await;
     scene.inflict(&[fault]).await;
     scene.heal(&[fault]).await;
 
     eventually("the ledger halts", async || net.exit_status(NodeId::LEDGER).is_some()).await;
     let log = fs::read_to_string(net.plan().node(NodeId::LEDGER).log_file()).unwrap();
     assert!(log.contains("it is an old copy"), "{log}");
-    // Any other node has either seen no other final block and waits, or has halted too.
-    for node in net.plan().nodes() {
-        if let Some(status) = net.exit_status(node.id) {
-            assert_eq!(status.code(), Some(HALTED), "{}", node.id);
-            assert!(fs::read_to_string(node.log_file()).unwrap().contains(r#""alarm":true"#), "{}", node.id);
-        }
+    assert_eq!(net.exit_status(NodeId::LEDGER).unwrap().code(), Some(REFUSED));
+    for node in net.plan().nodes().filter(|node| node.id.role != Role::Ledger) {
+        assert_eq!(net.exit_status(node.id), None, "{}", node.id);
     }
 }
 

@@ -76,6 +76,7 @@ export async function deploy(
       VEILPAY,
       'ledger',
       '--data=data',
+      '--witness-beside=../witness',
       '--segment-mb=1',
       `--listen=${host}:${ledger.port}`,
       ...genesis,

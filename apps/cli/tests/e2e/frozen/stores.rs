@@ -32,7 +32,7 @@ pub async fn assert_replica_has_the_chain(kept: usize, folder: &Path) {
     for (seat, address) in addresses.iter().enumerate() {
         let line = format!(
             "ledger --data ledger-0{seat}/data --listen {address} --chain-id 31415 --fund {funder} \
-             --replicas {replicas} --seat {seat} --secret-file ledger-secret.key"
+             --replicas {replicas} --seat {seat} --secret-file ledger-secret.key --witness-beside witness"
         );
         if seat != kept {
             fs::remove_dir_all(folder.join(format!("ledger-0{seat}/data"))).unwrap();

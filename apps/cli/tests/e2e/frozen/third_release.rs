@@ -1,12 +1,11 @@
 //! The third release's firms keep their figures, their money and their references, whatever keys hold them.
 
-use std::{collections::BTreeMap, fs};
+use std::collections::BTreeMap;
 
 use serde::Deserialize;
 use veilpay_client::Client;
 
 use super::{Read, Thawed, stores};
-use crate::support::command::veilpay;
 
 #[derive(Deserialize)]
 pub struct Expected {
@@ -16,14 +15,6 @@ pub struct Expected {
 }
 
 impl Thawed<Expected> {
-    /// A lone ledger's folder is in a new place, so its owner must say that no newer one exists.
-    async fn up_after_a_move(&self) -> Client {
-        let refused = veilpay(self.dir(), "up").await;
-        assert!(refused.stderr.contains("it may be an old copy"), "{refused:#?}");
-        fs::write(refused.stderr.split('\'').nth_back(1).unwrap(), "").unwrap();
-        self.up("").await
-    }
-
     async fn assert_opens_whole(&self, client: &Client) {
         assert_eq!(stores::operators_that_worked(client).await, [0usize; 0]);
         self.compare(&self.expected.reads).await;
@@ -40,7 +31,7 @@ impl Thawed<Expected> {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_network_that_it_founded_opens_whole_and_its_money_can_be_spent() {
     let thawed = Thawed::<Expected>::of_release("45467612", "founded");
-    thawed.assert_opens_whole(&thawed.up_after_a_move().await).await;
+    thawed.assert_opens_whole(&thawed.up("").await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

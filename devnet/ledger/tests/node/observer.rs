@@ -21,12 +21,12 @@ struct Record {
     violations: Vec<String>,
 }
 
-pub struct Witness {
+pub struct Observer {
     record: Arc<Mutex<Record>>,
     tasks: JoinSet<()>,
 }
 
-impl Witness {
+impl Observer {
     /// Watches each of `nodes`, and spreads the wallets' transactions over them.
     pub fn start(nodes: &[Client]) -> Self {
         let (record, mut tasks) = (Arc::<Mutex<Record>>::default(), JoinSet::new());
