@@ -14,10 +14,9 @@ from people import Office
 USUAL = ["disks", "files", "clerks", "raw", "fronts", "cuts", "clocks", "strangers"]
 # These take the place of some sudden kills, clean restarts and ordinary pay runs, so they have a run of their own.
 FURTHER = USUAL + ["backups", "full", "rests", "bidders"]
-# Known issue: ledger-clock-jump.
-# Off by default. Gain: the replicas' clocks are wrong too. Not measured. Why off: two wrong clocks at once can still
-# date blocks ahead. Turn on: with `--hazards`, to work on that issue. See journal/bugs/ledger-clock-jump.md.
-OF_OPEN_BUGS = ["ledger-clock"]
+# Off by default. Gain: the replicas' clocks are wrong too. Not measured. Why off: each replica's witness shares its
+# clock here, and two that are wrong outvote the third. Turn on: with `--hazards`, to see that limit. See journal/bugs/ledger-clock-jump.md.
+BEYOND_THE_LIMITS = ["ledger-clock"]
 
 
 class Hazards:

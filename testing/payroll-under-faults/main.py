@@ -20,7 +20,7 @@ import links
 import token_ledger
 from doctor import SPOILERS
 from fronts import Front
-from hazards import FURTHER, OF_OPEN_BUGS, USUAL, Hazards
+from hazards import FURTHER, BEYOND_THE_LIMITS, USUAL, Hazards
 from key_people import KeyFirm, KeyTokenFirm
 from move_people import MovingFirm
 from network import Network, until
@@ -172,7 +172,7 @@ def main():
     # Off by default. Gain: tells a bug that needs a failed node from one that does not. Not measured. Why off: faults
     # are what this tests. Turn on: to narrow a failure down. See journal/bugs/paid-twice.md for one such run.
     parser.add_argument("--no-faults", action="store_true", help="a control: only clients are killed")
-    known = sorted({*USUAL, *FURTHER, *OF_OPEN_BUGS})
+    known = sorted({*USUAL, *FURTHER, *BEYOND_THE_LIMITS})
     parser.add_argument("--hazards", nargs="*", choices=known, default=USUAL, help="see README.md")
     # Off by default. Gain: four more hazards, of which `bidders` showed journal/bugs/unread-searches.md. Not measured
     # otherwise. Why off: they displace some of the usual faults: with `full`, only three kills in ten are sudden. Turn
