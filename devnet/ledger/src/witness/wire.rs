@@ -107,7 +107,7 @@ pub struct WitnessArgs {
     #[arg(long, value_name = "DIR")]
     pub data: PathBuf,
     /// Where the ledger calls it
-    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:8546")]
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:8547")]
     pub listen: SocketAddr,
     /// The ledger's --witness-secret-file
     #[arg(long, value_name = "FILE")]

@@ -84,6 +84,7 @@ impl Nodes {
             flag("--control", control.to_string()),
             flag("--block-ms", self.plan.scenario.ledger.block_ms.to_string()),
             flag("--fund", self.plan.identity(FUNDER)?.address().to_string()),
+            flag("--witness-beside", self.data_dir(process).with_file_name("witness")),
         ];
         if self.plan.replica_urls().len() > 1 {
             flags.push(flag("--replicas", self.detours(id, self.plan.replica_urls())?.join(",")));
