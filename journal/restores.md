@@ -46,6 +46,8 @@ Its `Committees` has no `reseat`, and code may change only with a threshold's ap
 
 ## An old folder
 
+[Witnesses](witnesses.md) have replaced all that this section chose. 45467612 has its code.
+
 | Option | Verdict |
 |---|---|
 | Note the inode of the log, and refuse a copy | It also refuses every move to another disk, and misses a snapshot of the file system. |

@@ -1,5 +1,5 @@
 # ledger-clock-jump: two seconds of a wrong clock on the ledger stopped every read
-**State:** partly fixed
+**State:** fixed
 
 **Found by.** An independent review of b897c52, which looked at the key nodes, streams and chain client.
 
@@ -18,7 +18,7 @@ They can only hold the time back, since on one machine they would leap with it. 
 A fourth attempt used the one other clock that there is at a first start. `veilpay deploy` refuses a bundled ledger whose blocks are over a minute ahead of the deployer's clock, so no network is founded on it, and its folder can simply be replaced.
 A deployer whose own clock is slow is refused too, and one on the ledger's machine sees nothing. The test is in `a_deployment_that_never_becomes_final_ends_by_its_time_out`.
 
-**Still open:** a lone node's clock that is wrong at its first start, or, while its key nodes are down or share that clock, when its machine restarts or for over an hour; and the same on two replicas at once. Reads survive (see below). But contracts see that future date, standing still, until it comes.
+**Open until then:** a lone node's clock that is wrong at its first start, or, while its key nodes are down or share that clock, when its machine restarts or for over an hour; and the same on two replicas at once. Reads survive (see below). But contracts see that future date, standing still, until it comes.
 
 No fix is possible there without a second source of time. All that such a node can read is the same, byte for byte, as when its clock is right and a day has really passed, or a slow clock has been corrected. So it must seal the same
 blocks in both cases, and either they are ahead in the first or behind in the second. Catching up gradually only chooses the second: after every real outage, expired requests and advances would be valid again, and pay runs would bear a past date.
@@ -55,3 +55,7 @@ A third independent review read the second attempt, ran the tests in `clocks.rs`
 The argument that no fix is possible holds for a node that must start unaided. One cost was missing: the note does not say for how long a leap has been doubted, so each restart began that hour again. It now does: `a_restart_does_not_begin_the_hour_of_doubt_anew`.
 
 **Commits.** b4c8cdf, f7155ed, 32d3232, 7132f87.
+
+**Closed by [witnesses](../witnesses.md#the-clock).** They are the second source. Blocks bear the middle one of their three clocks, and never the producer's. The replicas' vote and the key nodes' limit are gone, and the doubt about a leap has moved into the witness.
+`blocks_do_not_follow_a_clock_that_is_wrong_when_the_node_starts` now passes, and so does `blocks_do_not_follow_replicas_whose_clocks_are_all_wrong_from_their_start`.
+Two witnesses that both start with a clock that is ahead still date blocks ahead, and so does the one of `veilpay up`. The argument above shows that nothing can tell that from the truth.
