@@ -20,8 +20,9 @@ use crate::support::{
 #[tokio::test(flavor = "multi_thread")]
 async fn a_ledger_that_rewrites_finalized_blocks_halts_every_node_with_an_alarm() {
     let net = TestNet::start(Options::small()).await;
-    // With no other replica to restore from, it starts a different chain under the same name.
+    // With no other replica, and its witness lost too, it starts a different chain under the same name.
     net.wipe(NodeId::LEDGER).unwrap();
+    fs::remove_dir_all(net.plan().witness_dir()).unwrap();
     net.start(NodeId::LEDGER).unwrap();
 
     for node in net.plan().nodes().filter(|node| node.id.role != Role::Ledger) {
@@ -36,6 +37,7 @@ async fn a_ledger_that_rewrites_finalized_blocks_halts_every_node_with_an_alarm(
 async fn a_registrar_halts_with_an_alarm_too() {
     let net = TestNet::start(Options { registrar: Registrar::OnRequest, ..Options::small() }).await;
     net.wipe(NodeId::LEDGER).unwrap();
+    fs::remove_dir_all(net.plan().witness_dir()).unwrap();
     net.start(NodeId::LEDGER).unwrap();
 
     let log = net.plan().dir().join("registrar/node.log");

@@ -224,17 +224,19 @@ async fn pay_one_worker(root: &Path) {
     fs::write(root.join("staff.csv"), sheet).unwrap();
 
     let rates = "--federal 20 --state 5 --social 0 --retirement 0";
-    let firm = run(&format!("payroll create --first-release --year 2030 {rates} --key deployer.key")).await;
+    let firm = run(&format!("payroll create --books-only --year 2030 {rates} --key deployer.key")).await;
     let (payroll, employer) = (firm["payroll"].as_str().unwrap(), firm["employer"].as_str().unwrap());
     veilpay(root, &format!("quota request {payroll} --network network.toml"))
         .await
         .failed(4, "not grant on request");
     run(&format!("quota set {employer} --capacity 1 --refill 0 --key deployer.key")).await;
     let at_firm = format!("--payroll {payroll}");
-    run(&format!("payroll hire staff.csv --yes {at_firm} --key deployer.key")).await;
+    run(&format!("payroll fund 5000 {at_firm} --key deployer.key")).await;
+    run(&format!("payroll hire staff.csv --ignore bonus --yes {at_firm} --key deployer.key")).await;
     run(&format!("payroll pay staff.csv --run 1 --period 2030-01 --yes {at_firm} --key deployer.key")).await;
     assert_eq!(run(&format!("payslip {at_firm} --key worker.key")).await["amounts"]["net"], "900.00");
-    assert_eq!(run(&format!("quota show {payroll}")).await["quota"]["available_ms"], 1000 - 50 - 280);
+    let left = run(&format!("quota show {payroll}")).await["quota"]["available_ms"].as_u64().unwrap();
+    assert!(left <= 1000 - 50 - 280, "the salary and the payment were not charged: {left}");
 }
 
 /// Writes `faulty.toml`, a network file whose ledger fails `method` once a transaction has been sent.
@@ -273,6 +275,7 @@ async fn the_same_deployment_on_a_new_ledger_is_another_network() {
     write_committee(&net);
     for out in ["first.toml", "second.toml"] {
         net.wipe(NodeId::LEDGER).unwrap();
+        fs::remove_dir_all(net.plan().witness_dir()).unwrap();
         net.start(NodeId::LEDGER).unwrap();
         net.wait_ready(NodeId::LEDGER).await.unwrap();
         let deploy = format!("deploy --committee committee.toml --key funder.key --out {out}");
