@@ -9,8 +9,9 @@ use ts_rs::TS;
 use veilpay_payroll_rules::{Cents, Hex, Micros};
 
 use crate::{
-    Error, Host, HostError, Message, Names, Network, Opening, PayPeriod, PaymentId, Proposal,
+    Error, Host, HostError, Message, Names, Network, Opening, PayPeriod, PaymentId,
     abi::{Contract, Contract::ContractErrors as Refusal, Holds, Rates, Run, Views, network, token},
+    approval::LONGEST_VALIDITY_S,
     bindings,
     lineage::Lineage,
     secret::Secret,
@@ -127,7 +128,7 @@ impl<H: Host> Firm<H> {
 
     /// How long an approval that is sent at once stays good: an hour, or longer where finality is slow.
     pub(crate) async fn validity_s(&self) -> Result<u64, Error> {
-        Ok((FINALITIES_PER_APPROVAL * self.host.finality_s().await?).clamp(VALIDITY_S, Proposal::VALID_S))
+        Ok((FINALITIES_PER_APPROVAL * self.host.finality_s().await?).clamp(VALIDITY_S, LONGEST_VALIDITY_S))
     }
 
     /// Whether its creation is final. An address without code answers every call with nothing.

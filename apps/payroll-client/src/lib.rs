@@ -21,6 +21,7 @@ mod handover;
 mod history;
 mod host;
 mod job;
+mod keyring;
 mod lineage;
 mod log_search;
 mod message;
@@ -29,6 +30,7 @@ mod order;
 mod outsider;
 mod overtaken;
 mod progress;
+mod proposal;
 mod secret;
 mod statement;
 mod typos;
@@ -38,14 +40,14 @@ mod wallet;
 mod witness;
 mod worker;
 
-pub use approval::{Approval, Prepared, Proposal, Step};
+pub use approval::{Approval, Step};
 pub use cover::Claim;
 pub use dead_ends::is_keyless;
 pub use describe::{Check, Description, Effect, Facts, WorkerFacts};
 pub use due::{Due, DueRun, Waiting};
 pub use employer::{
-    Cancellation, Contents, Cost, Employer, Examined, Lack, Paid, ProposalFile, ProposalState,
-    ProposalStatus, Sent, StaffMember, Submitted, Work, YearLine,
+    Cancellation, Contents, Cost, Employer, Examined, Paid, ProposalFile, ProposalState, ProposalStatus,
+    Sent, StaffMember, Submitted, Work,
 };
 pub use error::Error;
 pub use firm::{Backing, Firm, Founding};
@@ -57,8 +59,9 @@ pub use message::{Message, Network, earlier_reader_secrets, reader_secret};
 pub use moving::{Intent, Move, OldBonuses, OldFirm, Predecessor, Stage, check_cutoff};
 pub use order::{Order, Percents};
 pub use progress::Progress;
+pub use proposal::{Prepared, Proposal};
 pub use secret::Names;
-pub use statement::{Lines, Payslip, RegisterLine, Taxes, Totals};
+pub use statement::{Lack, Lines, Payslip, RegisterLine, Taxes, Totals, YearLine};
 pub use unpaid::Unpaid;
 pub use veilpay_payroll_rules::{
     Cutoff, EarlierPeriod, means,

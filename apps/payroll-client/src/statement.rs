@@ -185,6 +185,27 @@ pub struct RegisterLine {
     pub lines: Lines,
 }
 
+/// One worker's year before any repayment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, TS)]
+#[allow(missing_docs)]
+pub struct YearLine {
+    #[ts(as = "Hex")]
+    pub worker: Address,
+    pub name: String,
+    pub lines: Lines,
+    pub lacks: Option<Lack>,
+}
+
+/// What a year's lines lack of the pay from before the firm moved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, TS)]
+#[serde(rename_all = "snake_case")]
+pub enum Lack {
+    /// Only the gross and the three taxes are whole, since the rates leave the retirement savings open.
+    Savings,
+    /// All of it, which only a former key can read.
+    Everything,
+}
+
 /// A worker's year, as a tax authority was granted it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, TS)]
 #[allow(missing_docs)]

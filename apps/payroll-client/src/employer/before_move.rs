@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use alloy_primitives::{Address, Bytes};
 
-use super::{Employer, YearLine};
+use super::Employer;
 use crate::{
-    Error, Host, Intent,
+    Error, Host, Intent, YearLine,
     abi::Contract,
     moving::{Carried, OldBonuses, OldFirm, Withheld, lacks_savings},
 };

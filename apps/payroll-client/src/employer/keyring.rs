@@ -1,4 +1,4 @@
-//! The secrets that a job writes under, and renewing those that a former key knows.
+//! Reading the secrets that a job writes under, and renewing those that a former key knows.
 //!
 //! Nobody who leaves may choose the next secret. So a change of keys only leaves a count, and the next job that
 //! writes under a secret renews it first. Proposals that stand side by side all renew alike, so they can be sent in
@@ -6,8 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use alloy_primitives::{Address, B256, keccak256};
-use serde::{Deserialize, Serialize};
+use alloy_primitives::{Address, keccak256};
 
 use super::Employer;
 use crate::{
@@ -15,63 +14,13 @@ use crate::{
     abi::{Contract, Staffing::NewProfile, network},
     bindings,
     firm::in_parallel,
+    keyring::{Exposure, Keyring},
     lineage::Lineage,
     secret::Secret,
 };
 
 /// Each costs less than a hire with a name does. Their gas is estimated, since a profile grows with each renewal.
 const RENEWALS_PER_STEP: usize = 10;
-
-/// A profile whose secret a former key knows.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct Exposure {
-    key_changes: u32,
-    text_hash: B256,
-}
-
-#[derive(Clone, Default)]
-pub(crate) struct Keyring {
-    pub firm: Lineage,
-    /// `None` unless that opens the firm's profile.
-    firm_name: Option<String>,
-    /// Those that the job writes to, if they have a profile.
-    workers: BTreeMap<Address, (Lineage, Names)>,
-    /// Of the firm's profile and theirs, as the ledger has them.
-    text_hashes: BTreeMap<Address, B256>,
-}
-
-impl Keyring {
-    /// Whether the job writes to this worker's profile.
-    pub fn writes_to(&self, account: Address) -> bool {
-        self.text_hashes.contains_key(&account)
-    }
-
-    pub fn of_worker(&self, account: Address) -> Lineage {
-        let first = || Lineage::first(self.firm.present.of_worker(account, 0));
-        self.workers.get(&account).map_or_else(first, |(it, _)| it.clone())
-    }
-
-    /// As it is after a proposal's renewals.
-    pub fn renewed(&self, on: &Proposal) -> Self {
-        let mut next = self.clone();
-        if let Some(key_changes) = self.renewal(on, on.firm) {
-            next.firm.renew(on.next_secret(), key_changes);
-        }
-        for (&account, (own, _)) in &mut next.workers {
-            if let Some(key_changes) = self.renewal(on, account) {
-                own.renew(next.firm.present.of_worker(account, own.earlier.len() + 1), key_changes);
-            }
-        }
-        next
-    }
-
-    /// The count of key changes with which a proposal renews a secret, unless another one has come first.
-    fn renewal(&self, on: &Proposal, account: Address) -> Option<u32> {
-        let exposure = on.exposed.get(&account)?;
-        (self.text_hashes.get(&account) == Some(&exposure.text_hash)).then_some(exposure.key_changes)
-    }
-}
 
 impl<H: Host> Employer<H> {
     /// As the ledger has it, given the firm's present secret among `secrets`.
@@ -163,7 +112,7 @@ impl<H: Host> Employer<H> {
         let keyring = self.keyring(job, &[proposal.secret, proposal.next_secret()]).await?;
         let due = self.exposed(&keyring).await?.get(&proposal.firm).map(|it| it.key_changes);
         let is_true = keyring.firm_name.as_ref() == Some(&proposal.firm_name)
-            && keyring.renewal(proposal, proposal.firm) == due
+            && keyring.renewal(&proposal.exposed, proposal.firm) == due
             && (due.is_none() || keyring.firm.present == proposal.secret);
         is_true.then_some(keyring).ok_or(Error::OtherProposal)
     }

@@ -40,7 +40,6 @@ use alloy_primitives::{Address, Bytes, aliases::U24};
 use alloy_sol_types::SolCall;
 use veilpay_payroll_rules::sheet::{Row, SheetError};
 
-pub(crate) use self::keyring::{Exposure, Keyring};
 pub use self::{
     examining::{Contents, Examined},
     paying::Paid,
@@ -50,12 +49,11 @@ pub use self::{
     standing::{Cancellation, ProposalState, ProposalStatus},
     submitting::Submitted,
     work::Work,
-    years::{Lack, YearLine},
 };
 use crate::{
     Error, Firm, Founding, Host, Intent, Job, Message, Names, Prepared, Progress, Proposal, abi::Contract,
-    approval::Tree, bindings::Digest, lineage::Lineage, message::PayrollOffice, overtaken::unless_done,
-    secret::Secret,
+    approval::Tree, bindings::Digest, keyring::Keyring, lineage::Lineage, message::PayrollOffice,
+    overtaken::unless_done, secret::Secret,
 };
 
 /// A firm, for one of its officers. The host must send from an officer's key, which may be the reader.
@@ -170,7 +168,7 @@ impl<H: Host> Employer<H> {
     }
 
     async fn plan(&self, job: &Job, mut proposal: Proposal, keyring: Keyring) -> Result<Prepared, Error> {
-        proposal.keyring = keyring.renewed(&proposal);
+        proposal.keyring = keyring.renewed(&proposal.exposed, proposal.firm, proposal.next_secret());
         let own = self.steps(job, &proposal).await?;
         let first = if own.is_empty() { Default::default() } else { self.renewal_steps(&proposal).await? };
         let renewals = first.each_ref().map(Vec::len);

@@ -2,13 +2,10 @@
 
 use alloy_primitives::{Address, B256};
 use jiff::{Timestamp, tz::TimeZone};
-use serde::Serialize;
-use ts_rs::TS;
-use veilpay_payroll_rules::Hex;
 
 use super::Employer;
 use crate::{
-    Error, Firm, Host, Lines,
+    Error, Firm, Host, Lack, Lines, YearLine,
     abi::Contract,
     bindings,
     firm::in_parallel,
@@ -17,27 +14,6 @@ use crate::{
 
 /// A weekly worker's sums take 1.5 million gas to work out.
 const WORKERS_PER_CALL: usize = 8;
-
-/// One worker's year before any repayment.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, TS)]
-#[allow(missing_docs)]
-pub struct YearLine {
-    #[ts(as = "Hex")]
-    pub worker: Address,
-    pub name: String,
-    pub lines: Lines,
-    pub lacks: Option<Lack>,
-}
-
-/// What a year's lines lack of the pay from before the firm moved.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, TS)]
-#[serde(rename_all = "snake_case")]
-pub enum Lack {
-    /// Only the gross and the three taxes are whole, since the rates leave the retirement savings open.
-    Savings,
-    /// All of it, which only a former key can read.
-    Everything,
-}
 
 impl YearLine {
     pub(crate) fn empty(worker: Address) -> Self {
