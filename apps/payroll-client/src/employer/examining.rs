@@ -258,10 +258,11 @@ impl<H: Host> Employer<H> {
             };
             Vec::from_iter(accounts.chunks(WORKERS_PER_CALL).map(call))
         });
-        if self.firm.host.sender() == self.reader().await? && !is_approver {
+        let sender = self.firm.host.sender();
+        if sender == self.firm.host.actor() || !is_approver && sender == self.reader().await? {
             return in_parallel(calls.map(|call| self.firm.send(call))).await.map(drop);
         }
-        // Each may be a signed call, and those take their turns.
+        // Each is a signed call, and those take their turns.
         for call in calls {
             self.send_as_officer(call).await?;
         }
