@@ -10,4 +10,4 @@
 
 **Fix.** `moveTokens` has the same guard. The Rust client takes no text, and the page withdraws only to its own wallet.
 
-**Test.** "nothing is withdrawn to an unused address without its checksum", in `sdk/test/token-guards.test.ts`.
+**Test.** "an unused address without its checksum gets no new unwrap", in `sdk/test/token-guards.test.ts`.

@@ -153,12 +153,15 @@ test("a deposit goes through although another of the owner's takes its allowance
   expect(await ann.getTokenBalance({ token })).toBe(before + 50n)
 })
 
-test('nothing is withdrawn to an unused address without its checksum', async () => {
-  const ann = clientOf(net.sample.employer)
-  const to = '0x6813Eb9362372EEF6200f3b1dbC3f819671cBA69'
-  const order = { token, kind: 'unwrap', amount: 1n, reference: 'typed' } as const
-  await expect(ann.moveTokens({ ...order, to: to.toLowerCase() as Hex })).rejects.toThrow(
-    'has no checksum',
-  )
-  expect(await ann.moveTokens({ ...order, to })).toEqual({ wasDoneBefore: false })
-})
+test.each(['wrap', 'transfer', 'unwrap'] as const)(
+  'an unused address without its checksum gets no new %s',
+  async (kind) => {
+    const ann = clientOf(net.sample.employer)
+    await ann.moveTokens({ token, kind: 'wrap', amount: 1n, reference: `for ${kind}` })
+    const to = '0x6813Eb9362372EEF6200f3b1dbC3f819671cBA69'
+    const order = { token, kind, amount: 1n, reference: kind, to: to.toLowerCase() as Hex } as const
+    await expect(ann.moveTokens(order)).rejects.toThrow('has no checksum')
+    expect(await ann.moveTokens({ ...order, to })).toEqual({ wasDoneBefore: false })
+    expect(await ann.moveTokens(order)).toEqual({ wasDoneBefore: true })
+  },
+)

@@ -62,6 +62,9 @@ test('the same payment is not made again without a question, and too large a one
   expect(await move(page, 'Send', '700.01', bob.address)).toContain('it is $700.00')
   expect(await move(page, 'Send', '200', bob.address)).toContain('Nothing was sent')
   expect(questions).toEqual([expect.stringContaining(`already sent $200.00 to ${bob.address} on`)])
+  page.removeAllListeners('dialog')
+  page.on('dialog', (dialog) => dialog.accept())
+  expect(await move(page, 'Send', '1', bob.address.toLowerCase())).toContain('has no checksum')
   expect(prompts).toEqual([])
 })
 

@@ -36,7 +36,8 @@ export async function confirmedRecipient(visitor: Session, payment: Payment): Pr
       'That address is a contract, and has named no key that reads its tokens. If it is a wallet, have its owner press “Show balance” once.',
     )
   if (!confirm(questionOf(to, payment))) throw new Error('Nothing was sent now.')
-  return to
+  // The SDK doubts an unused address that came without its checksum.
+  return payment.typed.trim() === to ? to : (to.toLowerCase() as Address)
 }
 
 async function isUnreadContract(visitor: Session, { address }: Token, account: Address) {

@@ -46,12 +46,10 @@ export async function moveTokens(
   await wait.forLedger(() => checkVersion(context, token))
   if (!(await wait.forLedger(() => canReach(context, token, { to, isAsset: kind === 'unwrap' }))))
     throw new TokenRefusedError(`whatever is sent to ${to} would be lost`)
-  // No ERC-20 lets anybody claim what went to a mistyped address.
-  const leaves = kind === 'unwrap' && !isAddressEqual(to, ownerOf(context).address)
-  if (leaves && !(await wait.forLedger(() => isVouchedFor(context, to))))
-    throw new TokenRefusedError(
-      `${to} has no checksum and has sent nothing, so a wrong character in it would lose the money. If it is right, give it as ${getAddress(to)}`,
-    )
+  // Only a typo of two characters can be claimed, and in the ERC-20 none.
+  const isDoubtful =
+    !isAddressEqual(to, ownerOf(context).address) &&
+    !(await wait.forLedger(() => isVouchedFor(context, to)))
   if (kind !== 'wrap' || keyedBy !== 'nobody')
     await wait.forLedger(() => checkReader(context, token, reader))
   const order = { ...parameters, to, keyedBy }
@@ -81,6 +79,10 @@ export async function moveTokens(
           `your earlier key ${state.formerUser} has moved money under this reference`,
         )
       }
+      if (isDoubtful)
+        throw new TokenRefusedError(
+          `${to} has no checksum and has sent nothing, so a wrong character in it would lose the money. If it is right, give it as ${getAddress(to)}`,
+        )
       const now = kind === 'wrap' ? state.plain : state.available[0]
       idleSteps = now === balance ? idleSteps + 1 : 0
       balance = now
