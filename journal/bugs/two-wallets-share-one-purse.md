@@ -13,4 +13,4 @@ The first fix, in `45467612`, asked only what the key had declared. So a wallet 
 
 **The limit that stays.** Tokens that 0.2.0 has mixed cannot be told apart. Their signer divides them.
 
-**Test.** `EarlierReaders.t.sol`, and the two pairs of wallets on the frozen networks of `45467612`.
+**Test.** `EarlierReaders.t.sol`, `firms/former_keys.rs` on the code of 0.2.0, and the two pairs of wallets on the frozen networks of `45467612`.

@@ -4,7 +4,7 @@ use alloy_primitives::{Address, B256, U256};
 use alloy_sol_types::{SolCall, sol};
 use futures::executor::block_on;
 use veilpay_payroll_client::{
-    Backing, Employer, Founding, Host, Job, Plaintext, Withdrawal, Worker, abi::Contract,
+    Backing, Employer, Founding, Host, Job, Left, Plaintext, Why, Withdrawal, Worker, abi::Contract,
 };
 use veilpay_payroll_rules::Micros;
 
@@ -49,7 +49,7 @@ impl Desk {
     }
 
     pub async fn top_up(&self, party: &str) {
-        let call = topUpCall { accounts: vec![self.address_of(party)], amount: U256::from(1_000 * GIFT) };
+        let call = topUpCall { accounts: vec![self.party(party).sender()], amount: U256::from(1_000 * GIFT) };
         self.call("boss", self.token.unwrap().0, call).await;
     }
 
@@ -227,5 +227,58 @@ fn a_key_that_withdraws_from_its_own_firm_after_a_takeover_keeps_that() {
             }
             assert_eq!((desk.fetch().await, desk.tokens_of("ann")), (vec![ann], amount), "{code:?}");
         }
+    })
+}
+
+/// A wallet's firm has paid $800 to the key that 0.2.0 derived for all wallets of its signer.
+async fn with_an_earlier_reader() -> (Desk, Address) {
+    let desk = Desk::open(Setup { has_wallets: true, ..OLD }).await;
+    let key = desk.world.party("boss").reader();
+    desk.withdraw_under_0_2_0(dollars(800), key).await;
+    (desk, key)
+}
+
+#[test]
+fn an_earlier_readers_tokens_move_unasked_only_if_the_logs_show_that_all_are_the_wallets() {
+    block_on(async {
+        for case in ["own", "shared", "pruned"] {
+            let (desk, key) = with_an_earlier_reader().await;
+            if case == "shared" {
+                desk.other_firm("ann").await.withdraw_under_0_2_0(dollars(50), key).await;
+            }
+            desk.world.release(Code::Present);
+            if case == "pruned" {
+                desk.world.prune();
+            }
+            let (employer, reader) = (desk.employer().await, desk.party("boss").reader());
+            employer.name_reader(reader).await.unwrap();
+            let wallet = employer.wallet(reader).await.unwrap().unwrap();
+            let (why, at_once, all) = match case {
+                "own" => (None, 800, 800),
+                "shared" => (Some(Why::Shared(vec![desk.address_of("ann")])), 0, 850),
+                _ => (Some(Why::Unchecked), 0, 800),
+            };
+            assert_eq!(
+                wallet.sign_in(&[key]).await.unwrap(),
+                Vec::from_iter(why.map(|why| Left { key, why }))
+            );
+            assert_eq!(desk.tokens_of("boss"), dollars(at_once).into(), "{case}");
+            wallet.fetch(key).await.unwrap();
+            assert_eq!(desk.tokens_of("boss"), dollars(all).into(), "{case}");
+        }
+    })
+}
+
+#[test]
+fn a_signers_own_key_keeps_what_0_2_0_paid_it_and_the_wallet_is_told() {
+    block_on(async {
+        let desk = Desk::open(Setup { has_wallets: true, ..OLD }).await;
+        let key = desk.party("boss").reader();
+        desk.withdraw_under_0_2_0(dollars(800), key).await;
+        desk.world.release(Code::Present);
+        let employer = desk.employer().await;
+        employer.name_reader(key).await.unwrap();
+        let left = employer.wallet(key).await.unwrap().unwrap().sign_in(&[]).await.unwrap();
+        assert_eq!((left, desk.tokens_of("boss")), (vec![Left { key, why: Why::NeedsKey }], Micros(0)));
     })
 }
