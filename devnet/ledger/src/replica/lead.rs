@@ -62,8 +62,12 @@ impl Replica {
             let over = term_over.clone();
             spawn_blocking(move || producer::produce(&node, interval, 0, &over, &publish)).await?
         };
-        let leads =
-            || async { self.confirm_leadership().await.is_ok() && self.term() == vote.leader_id.term };
+        // Followers that have lost their entries confirm a leader that still has to fetch their blocks (see `reach`).
+        let leads = || async {
+            self.confirm_leadership().await.is_ok()
+                && self.term() == vote.leader_id.term
+                && self.reach.known().sequence <= node.chain.view().head().stamp.sequence
+        };
         let mut producer = pin!(produce);
         let mut metrics = self.engine()?.metrics();
         let deposed = metrics.wait_until(|now| {
