@@ -120,8 +120,7 @@ has a fixed base fee and an exact `pending` nonce, so no fault could show the re
 newcomer looked exactly like an interrupted run.
 
 **The fix.** A run's first batch records the file's size and fingerprint, in the slot that already held the run's counter, and the contract takes no
-batch of another file. The fingerprint is a MAC of the workers and bonuses, keyed by a signature of the employer. [The pages' guide](../docs/runs-and-debts.md#an-interrupted-run)
-has the rules that both clients follow.
+batch of another file. The fingerprint is a MAC of the workers and bonuses, keyed by a signature of the employer.
 
 | Option | Why it lost |
 |---|---|

@@ -10,7 +10,7 @@
 
 **Fix.** Before a new run the page names every run in which workers of the file were last paid, with its date and their number.
 
-The command line stays as it is. It refuses a corrected file under the old number, and a new number is the clerk's word for a new period, as a new name is. Refusing pay that follows within some hours would miss a correction on the next day, and stop a firm that pays daily. A firm that wants the contract to refuse must [name its periods](../../docs/runs-and-debts.md#pay-periods).
+The command line stays as it is. It refuses a corrected file under the old number, and a new number is the clerk's word for a new period, as a new name is. Refusing pay that follows within some hours would miss a correction on the next day, and stop a firm that pays daily. A firm that wants the contract to refuse must name its periods.
 
 **Cost.** One more read for each worker whom the latest run did not pay, and one for each run back to the oldest of their last payments. Not measured.
 
