@@ -319,7 +319,7 @@ async fn a_run_that_fails_half_way_waits_for_what_it_has_sent_and_says_that_some
     let stopped = run_on(&office, "poor.toml", "boss", pay).await;
     let nonce = |tag| office.net.rpc().nonce(office.party("boss"), tag);
     assert_eq!(nonce(Tag::Finalized).await.unwrap(), nonce(Tag::Pending).await.unwrap());
-    stopped.failed(4, "may be done");
+    stopped.failed(4, "1 of 3 steps are done");
     let repeat = office.run("boss", pay).await.json();
     let [now, before] = ["now", "before"].map(|it| repeat[it].as_u64().unwrap());
     assert!(before > 0 && now + before == 60, "{repeat}");
