@@ -1,6 +1,6 @@
 # key-node-never-ready: a key node on anvil was not ready five minutes after its start
 
-**State:** open. No fix is possible while D6 holds, and the node now says why.
+**State:** fixed, by a change to D6 and R14
 
 **Found by.** `make test` on `d6b26ddf`, once, while the machine had ten times more work than cores.
 
@@ -9,9 +9,12 @@
 **Cause.** A node began to serve only at a moment when it was within one block of the head. If reading a block takes longer than sealing two, that moment never comes, and nothing is logged. Operators and gateways had the same rule.
 That run's log is gone, so this is the one cause that was found to give such a silence, and not one that was seen there. The first guess, a wait in the registration, was wrong: readiness does not depend on that.
 
-**Fix.** The node now logs why it cannot reach the head, and gets ready once its endpoint is quick enough. The whole of a key node's sending has the time-out that only its last step had, and a node that cannot read the block to start from says so.
+**First fix.** The node logged why it could not reach the head. The whole of a key node's sending got the time-out that only its last step had, and a node that cannot read the block to start from says so.
 
-**Tried and undone.** In 261f0dba a node also counted as ready once it came no nearer, within 32 blocks. That broke D6 and R14, by which a ready node has reached the head.
-No node can have both: if each block arrives two blocks late, it never holds the head. So such an endpoint costs time, as it did in 0.2.0. A node that was ready before its endpoint became slow stays ready.
+**Tried and undone.** In 261f0dba a node also counted as ready once it came no nearer, within 32 blocks. It could then lack blocks that were there before its start.
 
-**Test.** `a_key_node_that_trails_the_head_of_a_slow_ledger_is_ready_only_once_it_has_reached_it`. No test reads the warning.
+**Fix.** When a node comes within 32 blocks of the head, it notes the ledger's head and final block. It is ready once it has both, though the ledger has moved on. If it falls further behind, it starts over. Operators, key nodes and gateways share the rule.
+
+**The promises.** In D6 and R14, "the head" is now one that the node was told of after its start, and it is within 32 blocks of the newest. Somebody who did not write this checked that users lose nothing: such a head covers every block that was final before the start, so promise 6 holds, and a node that had once been ready could already trail by 32.
+
+**Tests.** `a_key_node_gets_ready_although_the_head_moves_on_before_each_block_arrives` replaces a test that demanded the opposite. `a_consumer_that_trails_has_reached_the_head_once_it_has_what_the_ledger_had_when_it_came_near` holds that it is not ready before that head, nor while over 32 behind, also on a return. `a_key_node_that_is_two_blocks_from_the_head_does_not_serve_yet` is unchanged.

@@ -7,6 +7,7 @@ use reqwest::{
     Client, RequestBuilder, header,
     header::{HeaderMap, HeaderValue},
 };
+use tokio::time::{Instant, sleep, timeout_at};
 use veilpay_protocol::{
     Address, Identity, Network,
     wire::{self, Call},
@@ -21,6 +22,9 @@ use crate::{
 /// The longest honest reply has a proof of up to 1,200 bytes for each handle that a call may name.
 const MAX_REPLY_BYTES: usize = wire::MAX_ASK * 1_280;
 const MAX_REASON_CHARS: usize = 300;
+/// A call that has no deadline is repeated at least this often, in case the way has swallowed it.
+const MAX_REPEAT_PAUSE: Duration = Duration::from_secs(60);
+const NEVER: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// Another node, which may be down, slow or hostile. Clones share one connection.
 #[derive(Clone, Debug)]
@@ -118,7 +122,33 @@ impl Peer {
         &self.url
     }
 
-    /// Makes one call. `timeout` covers all of it, from connecting to the reply's last byte.
+    /// Makes a call that ends only with an answer, or with its connection. A quorum may need this very peer, however late.
+    /// After `patience` it is made again beside the first, and then ever more rarely, so it must be safe to repeat.
+    ///
+    /// A bad peer can hold it for ever. So the caller must bound its calls to each peer, and never wait for one alone.
+    pub async fn call_without_deadline<C: Call>(
+        &self,
+        call: &C,
+        patience: Duration,
+    ) -> Result<C::Reply, PeerError> {
+        let repeat = async {
+            let (mut pause, mut patience) = (sleep(patience), patience);
+            loop {
+                pause.await;
+                patience = MAX_REPEAT_PAUSE.min(2 * patience);
+                pause = sleep(patience);
+                if let Ok(reply) = Box::pin(self.call(call, patience)).await {
+                    return Ok(reply);
+                }
+            }
+        };
+        tokio::select! {
+            first = self.call(call, NEVER) => first,
+            repeated = repeat => repeated,
+        }
+    }
+
+    /// Makes one call, whose reply must begin within `timeout`. A long one then has [time for its bytes](http::time_for).
     pub async fn call<C: Call>(&self, call: &C, timeout: Duration) -> Result<C::Reply, PeerError> {
         let (url, body) = (format!("{}{}", self.url, C::PATH), Bytes::from(wire::encode(call)));
         let request = |client: &Client| {
@@ -152,10 +182,13 @@ impl Peer {
     ) -> Result<(Bytes, bool), PeerError> {
         let headers: HeaderMap =
             self.credential().map(|it| (header::AUTHORIZATION, it)).into_iter().collect();
-        let response =
-            self.connection.send(|client| request(client).headers(headers.clone()).timeout(timeout)).await?;
+        let (deadline, send) = (
+            Instant::now() + timeout,
+            self.connection.send(|client| request(client).headers(headers.clone())),
+        );
+        let response = timeout_at(deadline, send).await.map_err(|_| PeerError::Timeout)??;
         let (status, is_named) = (response.status(), self.check_name(response.headers())?);
-        let body = http::read_bounded(response, self.max_reply_bytes).await?;
+        let body = http::read_by(response, self.max_reply_bytes, Some(deadline)).await?;
         if !status.is_success() {
             let reason = String::from_utf8_lossy(&body).chars().take(MAX_REASON_CHARS).collect();
             return Err(PeerError::Refused { status: status.as_u16(), reason });

@@ -95,6 +95,41 @@ async fn a_call_that_is_never_answered_times_out() {
 }
 
 #[tokio::test]
+async fn a_call_without_deadline_takes_a_late_answer_and_outlives_a_swallowed_request() {
+    // Only the first request is answered, and only once the third has come. Then only the second.
+    for (answered, needs) in [(1, 3), (2, 2)] {
+        let arrivals = tokio::sync::watch::Sender::new(0);
+        let router = Router::new().answer(move |_: Zeros| {
+            arrivals.send_modify(|count| *count += 1);
+            let (is_answered, mut count) = (*arrivals.borrow() == answered, arrivals.subscribe());
+            async move {
+                _ = count.wait_for(|&count| is_answered && count >= needs).await;
+                Ok(vec![answered])
+            }
+        });
+        let peer = Peer::new(start(router, Limits::default()).await);
+        let call = peer.call_without_deadline(&Zeros(1), Duration::from_millis(300));
+        assert_eq!(tokio::time::timeout(PATIENCE, call).await.unwrap().unwrap(), [answered]);
+    }
+}
+
+#[tokio::test]
+async fn a_reply_that_keeps_coming_outlasts_its_time_out_and_a_trickle_does_not() {
+    let pieces = |bytes| {
+        let piece = move |at: u64| async move {
+            sleep(Duration::from_millis(100 * at)).await;
+            Ok::<_, Infallible>(vec![0_u8; bytes])
+        };
+        get(move || async move { Body::from_stream(stream::iter(0..8).then(piece)) })
+    };
+    let router = Router::new().route("/steady", pieces(256 << 10)).route("/trickle", pieces(1));
+    let (peer, timeout) = (Peer::new(start(router, Limits::default()).await), Duration::from_secs(2));
+    let (steady, trickle) = tokio::join!(peer.get("/steady", timeout), peer.get("/trickle", timeout));
+    assert_eq!(steady.unwrap().len(), 2 << 20);
+    assert!(matches!(trickle, Err(PeerError::Timeout)));
+}
+
+#[tokio::test]
 async fn requests_beyond_the_limit_are_shed() {
     let (router, mut arrivals) = silent();
     let url = start(router, Limits { requests: 1, ..Limits::default() }).await;

@@ -32,6 +32,14 @@ async fn serve() -> SocketAddr {
     address
 }
 
+#[tokio::test]
+async fn a_handshake_takes_one_hello() {
+    let socket = TcpStream::connect(serve().await).await.unwrap();
+    let connect = tokio_rustls::TlsConnector::from(tls::client_config())
+        .connect("127.0.0.1".try_into().unwrap(), socket);
+    assert_eq!(connect.await.unwrap().get_ref().1.handshake_kind(), Some(rustls::HandshakeKind::Full));
+}
+
 /// Once `forget` is cancelled, its first connection stays open and carries nothing. Later ones work.
 async fn proxy(listener: TcpListener, server: SocketAddr, mut forget: CancellationToken) {
     loop {

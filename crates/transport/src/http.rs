@@ -6,12 +6,16 @@ use std::time::{Duration, Instant};
 use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
 use reqwest::{Client, ClientBuilder, RequestBuilder, Response, redirect};
+use tokio::time::timeout_at;
 
 use crate::tls;
 
 /// For so long, a server is taken to speak what it last answered in. One that is full closes connections just as one
 /// without HTTP/2 does, and with HTTP/1.1 it would then get a socket for every call.
 const SPOKEN_FOR: Duration = Duration::from_secs(60);
+
+/// What one connection carries over the worst link that should work: a long one that loses a hundredth of its packets.
+const SLOWEST_BYTES_PER_S: u64 = 32 << 10;
 
 /// Why a call brought no whole reply.
 #[derive(Debug, thiserror::Error)]
@@ -152,9 +156,28 @@ impl Connection {
 }
 
 /// Reads a reply's body, giving up as soon as it exceeds `limit_bytes`.
-pub async fn read_bounded(mut response: Response, limit_bytes: usize) -> Result<Bytes, CallError> {
+pub async fn read_bounded(response: Response, limit_bytes: usize) -> Result<Bytes, CallError> {
+    read_by(response, limit_bytes, None).await
+}
+
+/// What a deadline must allow for moving so many bytes, or it would discard a transfer that is making progress.
+pub fn time_for(bytes: usize) -> Duration {
+    Duration::from_millis(bytes as u64 * 1_000 / SLOWEST_BYTES_PER_S)
+}
+
+/// The same as [`read_bounded`], with a deadline that each byte [moves on](time_for). A trickle does not outrun it.
+pub async fn read_by(
+    mut response: Response,
+    limit_bytes: usize,
+    deadline: Option<tokio::time::Instant>,
+) -> Result<Bytes, CallError> {
     let mut body = BytesMut::new();
-    while let Some(chunk) = response.chunk().await? {
+    loop {
+        let chunk = match deadline.map(|deadline| deadline + time_for(body.len())) {
+            Some(deadline) => timeout_at(deadline, response.chunk()).await.map_err(|_| CallError::Timeout)?,
+            None => response.chunk().await,
+        };
+        let Some(chunk) = chunk? else { break };
         if body.len() + chunk.len() > limit_bytes {
             return Err(CallError::TooLarge(limit_bytes));
         }

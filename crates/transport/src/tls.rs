@@ -39,7 +39,8 @@ pub fn application_protocols() -> Vec<Vec<u8>> {
 }
 
 fn trusting(roots: RootCertStore) -> Arc<ClientConfig> {
-    let builder = ClientConfig::builder_with_provider(provider())
+    // Somebody else's server may need P-384.
+    let builder = ClientConfig::builder_with_provider(provider_with_groups(3))
         .with_safe_default_protocol_versions()
         .expect("ring supports the default protocol versions");
     Arc::new(builder.with_root_certificates(roots).with_no_client_auth())
@@ -60,13 +61,18 @@ pub fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
     Ok(certificates)
 }
 
-/// The cryptography for both ends.
+/// The cryptography of a server. With P-384, rustls would insist on that. No client sends a share for it unasked, so
+/// every handshake would take another round trip.
+pub fn provider() -> Arc<CryptoProvider> {
+    provider_with_groups(2)
+}
+
 #[allow(
     deprecated,
     reason = "ring lacks post-quantum key exchange, but so does the cipher that it would protect"
 )]
-pub fn provider() -> Arc<CryptoProvider> {
-    // A client's first choice is the one that is used. The default is P-384, for which ring has no fast code.
-    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1, ring::kx_group::SECP384R1];
+fn provider_with_groups(count: usize) -> Arc<CryptoProvider> {
+    let kx_groups =
+        [ring::kx_group::X25519, ring::kx_group::SECP256R1, ring::kx_group::SECP384R1][..count].to_vec();
     Arc::new(CryptoProvider { kx_groups, ..ring::default_provider() })
 }

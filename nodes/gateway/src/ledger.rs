@@ -10,7 +10,7 @@ use metrics::counter;
 use serde_json::json;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use tracing::{debug, warn};
 use veilpay_chain::{
     Answered, AskedAt, FollowError, RpcError, Scope, SendError, Sender, Tag, Tx, Updates, Watcher, follow,
@@ -22,8 +22,10 @@ use veilpay_protocol::{BlockId, ChainUpdate, Grantor};
 
 use crate::RequestPool;
 use crate::gateway::{Gateway, LedgerAction};
-use crate::pool::{Batch, FETCH_TIMEOUT_MS, Fetch, Screening, Verdict, Verdicts};
+use crate::pool::{Batch, Fetch, Screening, Verdict, Verdicts};
 
+/// The pool has long asked others by then. This only frees an operator whose call was swallowed.
+const FETCH_AGAIN_AFTER: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const FUNDS_INTERVAL: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(600);
@@ -136,7 +138,7 @@ async fn apply(gateway: &Arc<Gateway>, mut updates: Updates, head: &watch::Sende
         }
         gateway.ctx.note_update(updates.is_progressing());
         gateway.is_behind.store(!updates.caught_up(), Relaxed);
-        if updates.caught_up() {
+        if updates.has_reached_the_head() {
             gateway.ctx.set_serving(true);
         }
     }
@@ -214,18 +216,16 @@ async fn verdicts(gateway: &Gateway, screening: &mut Screening) -> Result<Verdic
 }
 
 async fn fetch(gateway: Arc<Gateway>, mut fetch: Fetch) {
-    let (call, patience) = (AskValues(fetch.handles.clone()), Duration::from_millis(FETCH_TIMEOUT_MS));
+    let call = AskValues(fetch.handles.clone());
     let operator =
         gateway.operators[fetch.operator].with_max_reply_bytes(call.0.len() * ProvedValue::MAX_BYTES);
-    let reply = operator.call(&call, patience).await.unwrap_or_default();
+    let reply = operator.call_without_deadline(&call, FETCH_AGAIN_AFTER).await.unwrap_or_default();
     counter!("veilpay_gateway_values_asked_total").increment(call.0.len() as u64);
     counter!("veilpay_gateway_values_fetched_total").increment(reply.iter().flatten().count() as u64);
     fetch.set_reply(reply);
     let unknown = gateway.pool(|pool, _| pool.unknown_roots(&fetch));
-    let roots =
-        timeout(patience, gateway.rpc.recorded_roots(gateway.ctx.network.contracts.checkpoints, &unknown))
-            .await;
-    let roots = roots.ok().and_then(Result::ok).unwrap_or_default();
+    let roots = gateway.rpc.recorded_roots(gateway.ctx.network.contracts.checkpoints, &unknown).await;
+    let roots = roots.unwrap_or_default();
     gateway.pool(|pool, now_ms| pool.on_fetched(fetch, &roots, now_ms));
 }
 

@@ -218,7 +218,7 @@ async fn a_key_node_gets_to_the_dealings_although_each_call_takes_five_blocks() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_key_node_that_trails_the_head_of_a_slow_ledger_is_ready_only_once_it_has_reached_it() {
+async fn a_key_node_gets_ready_although_the_head_moves_on_before_each_block_arrives() {
     let mut site = Site::new().await;
     let nodes: Vec<Running> = (1..KEY_NODES).map(|index| site.start(index)).collect();
     all_ready(&nodes).await;
@@ -244,12 +244,10 @@ async fn a_key_node_that_trails_the_head_of_a_slow_ledger_is_ready_only_once_it_
     });
     site.network.ledger = slow.await.url().to_string();
     let node = site.start(0);
-    for _ in 0..60 {
-        read.recv().await.unwrap();
-        assert!(!node.ctx.is_serving(), "it serves too soon");
-    }
-    drop(read);
+    read.recv().await.unwrap();
+    assert!(!node.ctx.is_serving(), "it serves before it has a block");
     all_ready(&[node]).await;
+    drop(read);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -22,7 +22,7 @@ use crate::{Operator, checkpoints::final_roots, command::Command, store::Store};
 const POLL: Duration = Duration::from_millis(100);
 /// A silent peer can add this much to a start.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
-const OPERANDS_TIMEOUT: Duration = Duration::from_secs(5);
+const OPERANDS_PATIENCE: Duration = Duration::from_secs(5);
 /// A ledger that is up, and has given no wanted block for this long, has lost them or the disk that they are on.
 const MISSED_AFTER: Duration = Duration::from_secs(5);
 
@@ -102,7 +102,8 @@ pub fn settled(operator: &Operator) -> u64 {
 }
 
 pub async fn fetch_operands(operator: Arc<Operator>, peer: usize, call: AskOperands) {
-    let reply = operator.peers[peer].call(&call, OPERANDS_TIMEOUT).await.unwrap_or_default();
+    let reply =
+        operator.peers[peer].call_without_deadline(&call, OPERANDS_PATIENCE).await.unwrap_or_default();
     let offered = OfferedOperands::new(call, reply);
     let roots = final_roots(&operator, &offered.batches()).await.unwrap_or_default();
     _ = operator.commands.send(Command::Operands(peer, offered.check(&roots))).await;

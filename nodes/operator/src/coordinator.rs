@@ -155,6 +155,9 @@ impl Coordinator {
 
     fn catch_up(&mut self) -> Result<()> {
         let before = self.catch_up.stage();
+        if self.intake.has_reached_the_head() {
+            self.catch_up.end_syncing(&self.engine);
+        }
         self.catch_up.advance(&mut self.engine, self.intake.caught_up())?;
         let stage = self.catch_up.stage();
         if stage != before {

@@ -22,11 +22,12 @@ pub struct Intake {
     held: VecDeque<(ChainUpdate, Option<Planner>)>,
     /// Before the first of those.
     was_caught_up: bool,
+    had_reached_the_head: bool,
 }
 
 impl Intake {
     pub fn new(updates: Updates) -> Self {
-        Self { updates, held: VecDeque::new(), was_caught_up: false }
+        Self { updates, held: VecDeque::new(), was_caught_up: false, had_reached_the_head: false }
     }
 
     /// A commit comes with a plan if it has covered work. Safe to cancel, as in `select!`.
@@ -37,6 +38,7 @@ impl Intake {
     ) -> Result<(ChainUpdate, Option<Plan>)> {
         if self.held.is_empty() {
             self.was_caught_up = self.updates.caught_up();
+            self.had_reached_the_head = self.updates.has_reached_the_head();
             self.receive(operator, costs).await?;
         }
         let plan = OptionFuture::from(self.held[0].1.as_mut()).await;
@@ -68,6 +70,11 @@ impl Intake {
     /// Whether the updates that it has given reach the ledger's head.
     pub fn caught_up(&self) -> bool {
         self.updates.caught_up() && (self.held.is_empty() || self.was_caught_up)
+    }
+
+    /// The same for [a head that may have been passed since](Updates::has_reached_the_head).
+    pub fn has_reached_the_head(&self) -> bool {
+        self.updates.has_reached_the_head() && (self.held.is_empty() || self.had_reached_the_head)
     }
 
     pub fn is_progressing(&self) -> bool {

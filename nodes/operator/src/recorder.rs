@@ -3,7 +3,8 @@
 use std::{convert::Infallible, time::Duration};
 
 use futures::future::{join, join_all};
-use tokio::time::sleep;
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::time::{MissedTickBehavior, interval, sleep};
 use veilpay_chain::{MAX_TX_GAS, SendError, Sender, Tag, Tx, Watcher};
 use veilpay_node::whole_file;
 use veilpay_protocol::{abi::Checkpoints, checkpoint::Endorsement, wire::AskEndorsements};
@@ -13,8 +14,8 @@ use crate::Operator;
 const POLL: Duration = Duration::from_millis(100);
 /// After a call to a peer that had nothing useful to give.
 const BACK_OFF: Duration = Duration::from_millis(200);
-const CALL_TIMEOUT: Duration = Duration::from_secs(8);
-const BATCHES_PER_ASK: usize = 256;
+/// Then a call is made again beside the first.
+const PATIENCE: Duration = Duration::from_secs(8);
 const CHECKPOINTS_PER_TRANSACTION: u64 = 32;
 /// Further ones would only queue behind these, and each is sent again and again while the ledger does not take it.
 const MAX_UNINCLUDED_TRANSACTIONS: u64 = 8;
@@ -28,21 +29,28 @@ pub async fn run(operator: &Operator) -> Infallible {
 }
 
 async fn gather(operator: &Operator, peer: usize) -> Infallible {
+    let (mut calls, mut polls) = (FuturesUnordered::new(), interval(POLL));
+    polls.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
-        sleep(POLL).await;
-        let batches: Vec<_> = operator.recording.lock().wanted_from(peer).take(BATCHES_PER_ASK).collect();
-        if batches.is_empty() {
-            continue;
-        }
-        let given =
-            operator.peers[peer].call(&AskEndorsements(batches), CALL_TIMEOUT).await.unwrap_or_default();
-        let is_signed = |endorsement: &Endorsement| endorsement.endorser(&operator.ctx.network) == Some(peer);
-        let signed = given.into_iter().take(BATCHES_PER_ASK).take_while(is_signed);
-        let useful = signed.filter(|&endorsement| operator.recording.lock().endorsed(peer, endorsement));
-        if useful.count() == 0 {
-            sleep(BACK_OFF).await;
+        tokio::select! {
+            _ = polls.tick() => {
+                let batches = operator.recording.lock().next_call(peer);
+                calls.extend(batches.map(|batches| ask(operator, peer, AskEndorsements(batches))));
+            }
+            Some(()) = calls.next() => {}
         }
     }
+}
+
+async fn ask(operator: &Operator, peer: usize, call: AskEndorsements) {
+    let given = operator.peers[peer].call_without_deadline(&call, PATIENCE).await.unwrap_or_default();
+    let is_signed = |endorsement: &Endorsement| endorsement.endorser(&operator.ctx.network) == Some(peer);
+    let signed = given.into_iter().take(call.0.len()).take_while(is_signed);
+    let useful = signed.filter(|&endorsement| operator.recording.lock().endorsed(peer, endorsement));
+    if useful.count() == 0 {
+        sleep(BACK_OFF).await;
+    }
+    operator.recording.lock().end_call(peer, &call.0);
 }
 
 async fn submit(operator: &Operator) -> Infallible {

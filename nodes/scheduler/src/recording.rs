@@ -2,6 +2,9 @@
 //!
 //! Operators take turns by block number. The first in turn gathers endorsements and submits at once, and with
 //! each further block in which the record does not appear, one more operator does the same.
+//!
+//! The quorum may need every honest operator, so a call for endorsements has no deadline. Nor does one batch wait for
+//! the call that asks for an earlier one: a peer that is late delays each checkpoint by its lateness, and no more.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -10,10 +13,15 @@ use veilpay_protocol::{
     checkpoint::Endorsement,
 };
 
+use veilpay_reads::NodeSet;
+
 use crate::{CompleteBatch, Record};
 
 /// A submission that has not appeared after this many blocks is made again.
 const RESUBMIT_BLOCKS: u64 = 12;
+const BATCHES_PER_CALL: usize = 256;
+/// All that a silent peer can make this operator hold.
+const CALLS_PER_PEER: usize = 8;
 
 /// A batch, until it is complete here and its record is final. A best-effort batch may wait for days, and has no
 /// duty until it is complete.
@@ -26,6 +34,8 @@ struct Duty {
     turn_at: u64,
     /// Signatures on `root`, by operator.
     endorsements: BTreeMap<usize, Signature>,
+    /// Those whom an open call asks for it.
+    asked: NodeSet,
     /// Each operator's first endorsement of another root, which the record may prove wrong. Its signer is
     /// still asked, since it may be repaired, and the quorum may need it then.
     dissent: BTreeMap<usize, Endorsement>,
@@ -38,6 +48,8 @@ pub struct Recording {
     quorum: usize,
     head: u64,
     duties: BTreeMap<BatchId, Duty>,
+    /// By peer.
+    open_calls: Vec<usize>,
     /// Finalized blocks after `settled`.
     finalized: VecDeque<BlockId>,
     settled: Option<BlockId>,
@@ -52,6 +64,7 @@ impl Recording {
             quorum: network.operators.threshold,
             head: 0,
             duties: BTreeMap::new(),
+            open_calls: vec![0; network.operators.len()],
             finalized: VecDeque::new(),
             settled,
             evidence: Vec::new(),
@@ -128,9 +141,32 @@ impl Recording {
         self.duties.iter().find(|(_, duty)| differs(duty)).map(|(&batch, _)| batch)
     }
 
-    /// The batches for which this operator now needs `operator`'s endorsement, covered ones first.
-    pub fn wanted_from(&self, operator: usize) -> impl Iterator<Item = BatchId> {
-        let wanted = move |duty: &Duty| duty.is_due(self.head) && !duty.endorsements.contains_key(&operator);
+    /// The batches to ask `operator` to endorse now. The call must come back through [`Self::end_call`], even if it fails.
+    pub fn next_call(&mut self, operator: usize) -> Option<Vec<BatchId>> {
+        (self.open_calls[operator] < CALLS_PER_PEER).then_some(())?;
+        let batches = Some(Vec::from_iter(self.wanted_from(operator).take(BATCHES_PER_CALL)));
+        let batches = batches.filter(|batches| !batches.is_empty())?;
+        self.open_calls[operator] += 1;
+        for &batch in &batches {
+            self.duties.entry(batch).and_modify(|duty| duty.asked = duty.asked.with(operator));
+        }
+        Some(batches)
+    }
+
+    pub fn end_call(&mut self, operator: usize, batches: &[BatchId]) {
+        self.open_calls[operator] -= 1;
+        for &batch in batches {
+            self.duties.entry(batch).and_modify(|duty| duty.asked = duty.asked.without(operator));
+        }
+    }
+
+    /// Covered ones come first.
+    fn wanted_from(&self, operator: usize) -> impl Iterator<Item = BatchId> {
+        let wanted = move |duty: &Duty| {
+            duty.is_due(self.head)
+                && !duty.endorsements.contains_key(&operator)
+                && !duty.asked.contains(operator)
+        };
         let batches = self.duties.iter().filter(move |(_, duty)| wanted(duty)).map(|(&batch, _)| batch);
         let of_tier = move |tier| batches.clone().filter(move |batch| batch.tier() == tier);
         [Tier::Covered, Tier::BestEffort].into_iter().flat_map(of_tier)

@@ -175,6 +175,7 @@ impl World {
         for peer in 0..self.operators.len() {
             let Some(lies) = self.answers_now(peer) else { continue };
             let lies = lies && self.operators[peer].conduct != Conduct::Besieges;
+            let Some(batches) = self.operators[index].recording.next_call(peer) else { continue };
             let other = &self.operators[peer];
             let endorse = |batch| {
                 let root = other.engine.archive().root(batch)?;
@@ -183,15 +184,12 @@ impl World {
                     self.ledger.final_blocks().iter().rfind(|block| block.number == BatchId::block(batch))?;
                 Some(Endorsement::sign(&self.network, &other.identity, batch, block.hash, root))
             };
-            let given: Vec<_> =
-                self.operators[index].recording.wanted_from(peer).filter_map(endorse).collect();
-            if !given.is_empty() {
-                self.send(Node::Operator(index), move |world| {
-                    given.into_iter().for_each(|endorsement| {
-                        _ = world.operators[index].recording.endorsed(peer, endorsement)
-                    });
-                });
-            }
+            let given: Vec<_> = batches.iter().copied().filter_map(endorse).collect();
+            self.reply(Node::Operator(index), batches, Some(given), move |world, batches, given| {
+                let recording = &mut world.operators[index].recording;
+                given.into_iter().flatten().for_each(|it| _ = recording.endorsed(peer, it));
+                recording.end_call(peer, &batches);
+            });
         }
         let submits = matches!(self.operators[index].conduct, Conduct::Honest | Conduct::Besieges);
         for checkpoint in self.operators[index].recording.take_submissions(&self.network, 4) {

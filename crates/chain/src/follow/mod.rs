@@ -19,8 +19,6 @@ use crate::{RawLog, Rpc};
 
 /// A follower that is further behind the ledger's head does not [keep up](Updates::keeps_up).
 const MAX_LAG_BLOCKS: u64 = 32;
-/// One that takes so many updates near the head, and never reaches it, says so.
-const UPDATES_TO_THE_HEAD: u64 = 8 * MAX_LAG_BLOCKS;
 
 /// Where following begins.
 #[derive(Clone, Copy, Debug)]
@@ -77,8 +75,9 @@ pub struct Updates<B = Block> {
     position: Option<Position>,
     /// The height of the head by which another block should have become final.
     finality_due: u64,
-    /// How many updates it has taken near the head. `None` once it has been there.
-    trailed_for: Option<u64>,
+    /// The ledger's tips when the consumer came within 32 blocks of them. `None` while it is further behind.
+    goal: Option<Tips>,
+    has_met_goal: bool,
 }
 
 #[derive(Debug)]
@@ -96,6 +95,13 @@ struct Position {
 }
 
 impl<B> Updates<B> {
+    fn new(
+        deliveries: mpsc::Receiver<Result<Delivery<B>, FollowError>>,
+        ledger: watch::Receiver<Option<Tips>>,
+    ) -> Self {
+        Self { deliveries, ledger, position: None, finality_due: 0, goal: None, has_met_goal: false }
+    }
+
     /// The next update. Safe to cancel, as in `select!`.
     pub async fn recv(&mut self) -> Option<Result<ChainUpdate<B>, FollowError>> {
         let delivery = self.deliveries.recv().await?;
@@ -133,26 +139,58 @@ impl<B> Updates<B> {
         })
     }
 
+    /// Whether a node may begin to answer. It [keeps up](Self::keeps_up), and has all that the ledger had when it came
+    /// that near. The ledger may have moved on meanwhile, or a node whose blocks are slow to come would never begin.
+    pub fn has_reached_the_head(&self) -> bool {
+        self.caught_up() || (self.has_met_goal && self.keeps_up())
+    }
+
     /// Whether the last update left the consumer on the ledger's very head, with no reorganization half done.
     pub fn is_settled(&self) -> bool {
         self.position.is_some_and(|position| position.is_settled)
     }
 
     fn take(&mut self, delivery: Delivery<B>) -> ChainUpdate<B> {
+        if !self.keeps_up() {
+            (self.goal, self.has_met_goal) = (None, false);
+        }
         let before = self.position.replace(delivery.position);
         if before.is_none_or(|before| before.finalized != delivery.position.finalized)
             && let Some(Tips { head, finalized }) = self.ledger_tips()
         {
             self.finality_due = head.number + head.number.saturating_sub(finalized.number) + MAX_LAG_BLOCKS;
         }
-        let is_near = self.keeps_up();
-        self.trailed_for = self.trailed_for.filter(|_| !self.caught_up()).map(|it| it + u64::from(is_near));
-        if is_near && self.trailed_for == Some(UPDATES_TO_THE_HEAD) {
-            tracing::warn!(
-                "it cannot reach the head, since reading a block takes longer than sealing two. It needs a quicker \
-                 ledger endpoint, or more cores"
-            );
-        }
+        self.goal = self.goal.or(self.ledger_tips()).filter(|_| self.keeps_up());
+        let Position { head, finalized, .. } = delivery.position;
+        let meets = |goal: Tips| head >= goal.head.number && finalized >= goal.finalized.number;
+        self.has_met_goal |= self.caught_up() || self.goal.is_some_and(meets);
         delivery.update
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_consumer_that_trails_has_reached_the_head_once_it_has_what_the_ledger_had_when_it_came_near() {
+        let (ledger, deliveries) = (watch::Sender::new(None), mpsc::channel(1).1);
+        let mut updates = Updates::<Block>::new(deliveries, ledger.subscribe());
+        let id = |number| BlockId { number, hash: Default::default() };
+        let mut take = |head, behind| {
+            ledger.send_replace(Some(Tips { head: id(head + behind), finalized: id(head + behind - 6) }));
+            let position = Position { head, finalized: head - 6, is_settled: false };
+            updates.take(Delivery { update: ChainUpdate::Finalize(id(head - 6)), position });
+            updates.has_reached_the_head()
+        };
+        // The second time, it has been ready before and has fallen behind.
+        for start in [100, 300] {
+            assert!((start..start + 100).all(|head| !take(head, 33)), "it is over 32 blocks behind");
+            assert!(
+                (start + 100..start + 105).all(|head| !take(head, 5)),
+                "it lacks a head that it was told of"
+            );
+            assert!((start + 105..start + 200).all(|head| take(head, 5)));
+        }
     }
 }

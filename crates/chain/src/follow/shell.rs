@@ -46,7 +46,7 @@ where
             }
         }
     });
-    Updates { deliveries, ledger, position: None, finality_due: 0, trailed_for: Some(0) }
+    Updates::new(deliveries, ledger)
 }
 
 async fn drive<B, F>(

@@ -34,7 +34,8 @@ use crate::{FinalHashes, MAX_FORK_BLOCKS};
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(15);
 /// The least that a read is given before it is sent again on another connection.
 const MIN_PATIENCE: Duration = Duration::from_secs(1);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// What a caller in a hurry must still allow for a connection. Connecting has no deadline of its own.
+const TIME_TO_CONNECT: Duration = Duration::from_secs(2);
 /// After a silent cut each pooled connection costs a read its patience, so none is kept for long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Erigon and hosted endpoints refuse longer batches.
@@ -123,10 +124,7 @@ impl Rpc {
     /// Takes one URL, or several with commas between them. Makes no connection yet, so it fails only on a malformed URL.
     pub fn new(url: impl AsRef<str>) -> Result<Self, RpcError> {
         let replicas = Replicas::parse(url.as_ref())?;
-        let http = veilpay_transport::http::builder()
-            .connect_timeout(CONNECT_TIMEOUT)
-            .pool_idle_timeout(IDLE_TIMEOUT)
-            .build()?;
+        let http = veilpay_transport::http::builder().pool_idle_timeout(IDLE_TIMEOUT).build()?;
         let endpoint = Endpoint {
             replicas,
             http,
@@ -158,7 +156,7 @@ impl Rpc {
     /// The same endpoint, for somebody who waits no longer than `timeout` for anything. A call still gets the time to
     /// connect and to be sent again, and a read outlasts an outage of that length.
     pub fn within(&self, timeout: Duration) -> Self {
-        let outage = CONNECT_TIMEOUT + MIN_PATIENCE;
+        let outage = TIME_TO_CONNECT + MIN_PATIENCE;
         Self { timeout: timeout.max(outage).min(self.timeout), outage, ..self.clone() }
     }
 

@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
-use reqwest::header::{ACCEPT_ENCODING, CACHE_CONTROL};
+use reqwest::header::{ACCEPT_ENCODING, CACHE_CONTROL, CONTENT_TYPE};
 use reqwest::{Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 use veilpay_transport::endpoints::take_preferred;
+use veilpay_transport::http::time_for;
 
 use super::{Endpoint, Reply, Rpc, RpcError, is_read, message};
 
@@ -198,7 +199,10 @@ impl Rpc {
             // It spares the replica asking its leader what is final.
             request = request.header(CACHE_CONTROL, "max-stale");
         }
-        let sent = timeout(self.timeout, request.header(ACCEPT_ENCODING, "zstd").json(body).send()).await;
+        let body = serde_json::to_vec(body).expect("a JSON value can be written");
+        let request = request.header(ACCEPT_ENCODING, "zstd").header(CONTENT_TYPE, "application/json");
+        // No reply can begin before a large transaction has crossed a slow link.
+        let sent = timeout(self.timeout + time_for(body.len()), request.body(body).send()).await;
         let response = sent.map_err(|_| (RpcError::TimedOut, false))?.map_err(|error| {
             let was_never_sent = error.is_connect();
             (error.into(), was_never_sent)

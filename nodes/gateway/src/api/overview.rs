@@ -7,7 +7,7 @@ use futures::future::join_all;
 use serde::Serialize;
 use serde_json::{Map, Value};
 use tokio::sync::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use utoipa::ToSchema;
 use veilpay_node::Peer;
 use veilpay_protocol::{Address, schema};
@@ -18,7 +18,10 @@ use crate::pool::Status;
 
 /// However many dashboards are open, each node is asked at most this often.
 const CACHED_FOR: Duration = Duration::from_millis(900);
-const CALL_TIMEOUT: Duration = Duration::from_millis(800);
+/// A node that takes longer is shown as down.
+const SHOWN_WITHIN: Duration = Duration::from_millis(800);
+/// Its call goes on, or a distant node would never be connected to, and never be shown.
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, ToSchema)]
 pub struct Overview {
@@ -92,9 +95,13 @@ impl Overviews {
 }
 
 async fn members(peers: &[Peer], addresses: Vec<Address>) -> Vec<Member> {
-    let bodies = join_all(peers.iter().map(|peer| peer.get("/v1/status", CALL_TIMEOUT))).await;
-    let member = |(index, (body, address)): (usize, (Result<axum::body::Bytes, _>, _))| {
-        let status = body.ok().and_then(|body| serde_json::from_slice(&body).ok());
+    let ask = async |peer: Peer| {
+        let call = tokio::spawn(async move { peer.get("/v1/status", CALL_TIMEOUT).await });
+        timeout(SHOWN_WITHIN, call).await.ok()?.ok()?.ok()
+    };
+    let bodies = join_all(peers.iter().cloned().map(ask)).await;
+    let member = |(index, (body, address)): (usize, (Option<axum::body::Bytes>, _))| {
+        let status = body.and_then(|body| serde_json::from_slice(&body).ok());
         Member { index, address, up: status.is_some(), status }
     };
     bodies.into_iter().zip(addresses).enumerate().map(member).collect()

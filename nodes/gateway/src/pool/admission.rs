@@ -169,7 +169,7 @@ impl RequestPool {
                 phase: Phase::Screening,
                 route: None,
                 values: Vec::new(),
-                fetches: 0,
+                tries: Default::default(),
                 asked: Asked::default(),
                 reviews: 0,
                 denials: 0,

@@ -53,8 +53,8 @@ pub use screening::{Screening, Verdict, Verdicts};
 use stats::Stats;
 pub use stats::Status;
 use subscriptions::Asked;
+pub use values::Fetch;
 use values::ValueFetcher;
-pub use values::{FETCH_TIMEOUT_MS, Fetch};
 
 use crate::Settings;
 pub use crate::relayer::Batch;
@@ -121,9 +121,9 @@ struct Entry {
     phase: Phase,
     /// None while it is being screened.
     route: Option<Route>,
-    /// All of its values or none, and how many calls have been made for them.
+    /// All of its values or none.
     values: Vec<ProvedValue>,
-    fetches: u8,
+    tries: values::Tries,
     asked: Asked,
     answers: Answers,
     reviews: u32,
@@ -348,7 +348,11 @@ impl RequestPool {
             match (timer, self.entries.get(&serial).map(|entry| entry.phase)) {
                 (Timer::Review, Some(_)) => self.review(serial, now_ms),
                 (Timer::MayBeItsTurn, Some(Phase::Hedging)) => self.subscribe_in_turn(serial, 0, now_ms),
-                (Timer::FetchEnds, Some(Phase::Fetching)) => self.join_backlog(serial),
+                (Timer::FetchEnds, Some(Phase::Fetching))
+                    if now_ms >= self.entries[&serial].tries.ends_ms =>
+                {
+                    self.join_backlog(serial)
+                }
                 (Timer::Stragglers, Some(_)) => self.replace_stragglers(serial, now_ms),
                 (Timer::AskTheRest, Some(_)) => self.ask_the_rest(serial, now_ms),
                 (Timer::Lingers, Some(_)) => self.on_lingering(serial),

@@ -11,6 +11,7 @@ mod replays;
 mod restarts;
 mod serving;
 mod shares;
+mod stalls;
 mod statements;
 mod values;
 mod world;

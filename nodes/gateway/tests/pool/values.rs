@@ -14,12 +14,12 @@ use crate::world::{FIRM, OTHER_FIRM, World, answer_of, handle, permanent, reader
 
 const BATCH: BatchId = BatchId::new(1, Tier::Covered);
 
-fn value(byte: u8) -> ProvedValue {
+pub fn value(byte: u8) -> ProvedValue {
     ProvedValue { batch: BATCH, path: vec![7; 1024].into(), ciphertext: vec![byte; 64].into() }
 }
 
 /// The reader was granted handle 1, which a checkpoint says is `value(0)`.
-fn world() -> (World, Identity) {
+pub fn world() -> (World, Identity) {
     let (mut world, reader) = (World::with_operators(Settings::default(), 20), reader());
     let grant = PermanentGrant { reader: reader.address(), grantor: FIRM, handles: vec![handle(1)] };
     world.commit(vec![Event::GrantedForever(grant)]);
@@ -28,7 +28,7 @@ fn world() -> (World, Identity) {
     (world, reader)
 }
 
-fn ask(world: &mut World, reader: &Identity, handles: &[Handle]) -> RequestId {
+pub fn ask(world: &mut World, reader: &Identity, handles: &[Handle]) -> RequestId {
     let call = world.request_of(reader, handles);
     world.call(&call)
 }
@@ -47,7 +47,7 @@ fn serve(world: &mut World, reply: impl Fn(usize) -> Option<ProvedValue>) -> Vec
 }
 
 /// What each key node that holds the request was given with it.
-fn brought(world: &World, id: RequestId) -> Vec<Vec<ProvedValue>> {
+pub fn brought(world: &World, id: RequestId) -> Vec<Vec<ProvedValue>> {
     let wants = world.held.iter().flatten().filter(|held| held.id == id);
     wants
         .map(|held| match &held.want {

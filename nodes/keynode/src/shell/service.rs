@@ -124,7 +124,7 @@ impl Service {
                     self.ctx.set_lacking(is_cut_off.then_some("streams to a quorum of operators"));
                 }
             }
-            self.ctx.set_serving(updates.caught_up() || (self.ctx.is_serving() && updates.keeps_up()));
+            self.ctx.set_serving(updates.has_reached_the_head());
             // No block may come to say that a request has expired. A clock that is wrong does no harm while they do.
             if self.ctx.is_serving() && updated_at.elapsed() >= READY_FOR {
                 let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
@@ -277,7 +277,7 @@ impl Service {
     ) -> Result<(Vec<(Handle, InclusionProof)>, BTreeMap<BatchId, B256>)> {
         let operator = self.operators[operator].with_max_reply_bytes(handles.len() * MAX_PROOF_BYTES);
         let call = AskProofs(handles);
-        let reply = operator.call(&call, CALL_TIMEOUT).await?;
+        let reply = operator.call_without_deadline(&call, CALL_TIMEOUT).await?;
         let proofs: Vec<_> =
             call.0.into_iter().zip(reply).filter_map(|(handle, proof)| Some((handle, proof?))).collect();
         let batches: BTreeSet<_> = proofs.iter().map(|(_, proof)| proof.batch).collect();

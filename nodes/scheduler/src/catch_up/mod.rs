@@ -67,8 +67,8 @@ impl CatchUp {
 
     /// Call it after every event, and before any job is handed out.
     pub fn advance(&mut self, engine: &mut Engine<impl Archive>, is_at_head: bool) -> io::Result<()> {
-        if self.stage == Stage::Syncing && is_at_head {
-            (self.stage, self.reached) = (Stage::Backfilling, engine.head());
+        if is_at_head {
+            self.end_syncing(engine);
         }
         self.has_recent_work |= self.stage > Stage::Syncing && !engine.lacks_recorded_work(self.reached);
         let must_recompute = self.sources.have_all_disappointed();
@@ -83,6 +83,13 @@ impl CatchUp {
             self.stage = Stage::Complete;
         }
         Ok(())
+    }
+
+    /// It has reached the head, though a slow endpoint may already have told of later blocks.
+    pub fn end_syncing(&mut self, engine: &Engine<impl Archive>) {
+        if self.stage == Stage::Syncing {
+            (self.stage, self.reached) = (Stage::Backfilling, engine.head());
+        }
     }
 
     /// Whether it is time to compute, and to turn to the past. Much of what an operator reads while it syncs is about

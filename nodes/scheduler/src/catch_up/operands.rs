@@ -1,7 +1,7 @@
 //! Fetches the old ciphertexts that new work uses, each with its proof against a final checkpoint.
 //!
 //! A handle is asked of one peer after another until it has come, without waiting for the last to reply. A peer has
-//! one call at a time. So a silent peer costs a moment, and is then left alone until its call has timed out.
+//! one call at a time. So a silent peer costs a moment, and is then left alone until it has answered.
 //! What covered work uses is asked for first, since anyone can make best-effort work use any number of operands.
 
 use std::collections::BTreeMap;

@@ -12,7 +12,7 @@ use alloy_sol_types::{SolCall, SolValue, sol};
 use futures::future::join_all;
 use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use veilpay_chain::{Pending, Tag, Tx, deploy};
 use veilpay_checker::Record;
 use veilpay_cipher::SealingKey;
@@ -28,7 +28,7 @@ use veilpay_protocol::{
     SignedRequest,
 };
 use veilpay_scenario::Fate;
-use veilpay_scenario::FaultKind::{self, Freeze, Lie};
+use veilpay_scenario::FaultKind::{self, Freeze, Lie, Pause};
 
 use crate::scene::{PATIENCE, Scene, Sum, each, eventually};
 use crate::shares::outcome;
@@ -394,4 +394,43 @@ async fn odd_requests_of_a_rightful_reader_harm_no_node(bench: &Bench, permanent
         bench.is_answered(&low_order_key, 0..KEY_NODES),
         bench.is_refused("handles that were never made", &no_such_handles, 0..KEY_NODES),
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_stall_old_values_go_by_their_paths_again_though_a_liar_was_quicker() {
+    let (liar, stall) = ([(NodeId::operator(0), Lie)], each(NodeId::operator, 1..4, Pause));
+    let restarts = each(NodeId::gateway, 0..2, FaultKind::Kill);
+    let bench = Bench::start(&[&liar[..], &stall, &restarts].concat()).await;
+    let (scene, old) = (&bench.scene, bench.amounts[0]);
+    scene.inflict(&liar).await;
+    // A gateway fetches a value if the block that grants it has a checkpoint, or is older than it remembers.
+    let grant = bench.grant_forever(0).await;
+    bench.settle(grant, 0..KEY_NODES).await;
+    scene.recorded(old).await;
+    scene.inflict(&restarts).await;
+    let granted_at = bench.finalized_at(0).await;
+    bench.reach(granted_at + 10, [0]).await;
+    scene.heal(&restarts).await;
+    let proved = async || {
+        join_all((0..KEY_NODES).map(|at| bench.stats(at))).await.iter().map(|it| it.proved).sum::<u64>()
+    };
+    eventually("a value goes by its path", async || (scene.user.read(old).await, proved().await).1 > 0).await;
+
+    scene.inflict(&stall).await;
+    let read_later = async |turn| {
+        sleep(Duration::from_millis(250) * turn).await;
+        scene.user.read(old).await;
+    };
+    let repair = async {
+        sleep(Duration::from_secs(4)).await;
+        scene.heal(&stall).await;
+    };
+    tokio::join!(join_all((0..12).map(read_later)), repair);
+    sleep(Duration::from_secs(5)).await;
+    for _ in 0..10 {
+        let before = proved().await;
+        scene.user.read(old).await;
+        assert!(proved().await > before, "a value went without its path");
+    }
+    bench.scene.finish(&[old]).await;
 }

@@ -3,7 +3,7 @@
 use tokio::time::sleep;
 use veilpay_client::Error;
 use veilpay_localnet::{NodeId, Options};
-use veilpay_scenario::FaultKind::{Cut, Kill, Pause, Slow, Withhold};
+use veilpay_scenario::FaultKind::{Cut, Kill, Late, Pause, Slow, Withhold};
 
 use crate::scene::{A_WHILE, Scene, each, full, is_recorded};
 
@@ -57,6 +57,17 @@ async fn slow_nodes_still_make_up_a_quorum() {
     let scene = Scene::start(Options { block_ms: 1000, ..Options::small() }, &faults).await;
     scene.inflict(&faults).await;
     let sum = scene.user.compute(100, 5).await;
+    scene.user.read(sum).await;
+    scene.finish(&[sum]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn operators_that_are_all_late_still_record_checkpoints() {
+    let faults = [each(NodeId::operator, 0..3, Late), each(NodeId::operator, [3], Withhold)].concat();
+    let scene = Scene::start(Options { gateways: 1, ..Options::small() }, &faults).await;
+    scene.inflict(&faults).await;
+    let sum = scene.user.compute(100, 5).await;
+    scene.recorded(sum).await;
     scene.user.read(sum).await;
     scene.finish(&[sum]).await;
 }
