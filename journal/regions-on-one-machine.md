@@ -13,7 +13,7 @@ Both came from TCP's answer to loss, and BBR held where CUBIC did not. So the be
 | Three namespaces, with the one process of `bench` reaching into each | Loser, not built. Fronts and people would need threads in each namespace, with every task on the right one. A cap for each machine needs to know whose packet it is, and nodes in one namespace share an address. |
 | **A spread run, with a namespace for each machine** | Chosen. `spread` already runs each machine's nodes, fronts, faults and shard of the people in a process of its own. Only the links are new, and a run on one machine rehearses the code that runs on many. |
 
-The price is that regions share `spread`'s gaps: `[[replace]]`, `stale` and `freeze` are refused. A whole network also takes 42 more processes.
+The price is that regions share `spread`'s gaps: `[[replace]]`, `stale` and `freeze` are refused. A whole network also takes 45 more processes.
 
 ## The choices within it
 

@@ -6,6 +6,8 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use veilpay_scenario::{Fault, GATEWAYS, KEY_NODES, OPERATORS, REGIONS, Role, Scenario};
 
+pub const WITNESSES: usize = 3;
+
 #[derive(Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Layout {
@@ -50,6 +52,7 @@ impl Layout {
         let counts = [
             (Service::Load, REGIONS.min(scenario.firms.count)),
             (Service::Ledger, scenario.ledger_nodes()),
+            (Service::Witness, WITNESSES),
             (Service::Operator, honest),
             (Service::FaultyOperator, OPERATORS - honest),
             (Service::Spare, scenario.spares),
@@ -76,6 +79,8 @@ pub struct Group {
 #[serde(rename_all = "snake_case")]
 pub enum Service {
     Ledger,
+    /// The ledger's three. If no machine names this, they run with the key nodes.
+    Witness,
     /// One on each such machine. If there are any, nodes and clients call these, and not the replicas.
     Mirror,
     Operator,
@@ -96,6 +101,7 @@ impl Service {
     pub fn role(self) -> &'static str {
         match self {
             Self::Ledger => "ledger",
+            Self::Witness => "witness",
             Self::Mirror => "mirror",
             Self::Operator => "operator",
             Self::FaultyOperator => crate::measure::FAULTY_OPERATOR,

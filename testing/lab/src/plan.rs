@@ -20,7 +20,7 @@ use veilpay_scenario::{FaultKind, GATEWAYS, REGIONS, Regions, Role, Scenario};
 
 use crate::{
     commit,
-    layout::{Layout, Service},
+    layout::{Layout, Service, WITNESSES},
     records::{LEAD, Remote},
 };
 
@@ -88,7 +88,7 @@ impl Process {
             Service::Operator | Service::FaultyOperator | Service::Spare => Role::Operator,
             Service::Key => Role::Key,
             Service::Gateway => Role::Gateway,
-            Service::Mirror | Service::ComputeWorker | Service::Load => return None,
+            Service::Witness | Service::Mirror | Service::ComputeWorker | Service::Load => return None,
         };
         Some(NodeId { role, index: self.index })
     }
@@ -179,6 +179,7 @@ impl Plan {
         )?;
         plan.deal(Service::Key, 0..layout.key_nodes, hosts_of(Service::Key))?;
         plan.deal(Service::Gateway, 0..layout.gateways, hosts_of(Service::Gateway))?;
+        plan.deal(Service::Witness, 0..WITNESSES, first_named(&[Service::Witness, Service::Key]))?;
         plan.one_on_each(Service::Mirror, hosts_of(Service::Mirror), Regions::of)?;
         let beside_its_operator = |worker| Regions::of(*honest.iter().cycle().nth(worker).unwrap_or(&0));
         plan.one_on_each(Service::ComputeWorker, hosts_of(Service::ComputeWorker), beside_its_operator)?;

@@ -150,7 +150,7 @@ async fn machines_that_each_play_their_part_give_one_clean_report_even_once_the_
         assert!(fault["at_s"].as_f64() > Some(at_s - 0.05), "{fault}");
     }
     assert_eq!(report["returns"][0]["node"], "operator-03");
-    for role in ["ledger", "operator", "faulty_operator", "spare", "key", "gateway", "clients"] {
+    for role in ["ledger", "witness", "operator", "faulty_operator", "spare", "key", "gateway", "clients"] {
         assert!(report["resources"][role]["memory_mb"]["peak"].as_f64() > Some(0.0), "{role}");
     }
     assert!(dir.join("0/logs/report.svg").exists());

@@ -26,10 +26,19 @@ fn every_shipped_layout_gives_each_node_of_its_scenario_a_machine() {
     assert!(files.len() >= 3);
     for file in files {
         let plan = shipped(file.file_name());
+        assert_eq!(HashSet::<_>::from_iter(plan.all(Service::Witness).map(|it| &it.host)).len(), 3);
         assert!(plan.nodes(Role::Operator).map(|node| node.index).eq(0..20));
         let honest = plan.all(Service::Operator).map(|node| node.index);
         assert!(honest.eq(plan.scenario.faultless(Role::Operator)));
-        assert!(plan.machines.iter().all(|it| plan.processes_on(&it.host).count() == 1), "{:?}", file.path());
+        assert!(
+            plan.machines.iter().all(|it| plan
+                .processes_on(&it.host)
+                .filter(|it| it.service != Service::Witness)
+                .count()
+                == 1),
+            "{:?}",
+            file.path()
+        );
     }
 }
 
@@ -40,8 +49,10 @@ fn replicas_mirrors_and_gateways_each_get_an_equal_part_of_their_callers() {
     let first = |list: String| list.split(',').find(|url| url.ends_with("#first")).unwrap().to_owned();
     let sources = plan.all(Service::Mirror).map(|it| first(plan.ledger_for(it, plan.replica_urls())));
     assert_eq!(least_and_most(3, sources), [4, 4]);
-    let followers =
-        plan.processes.iter().filter(|it| ![Service::Ledger, Service::Mirror].contains(&it.service));
+    let followers = plan
+        .processes
+        .iter()
+        .filter(|it| ![Service::Ledger, Service::Witness, Service::Mirror].contains(&it.service));
     assert_eq!(
         least_and_most(12, followers.map(|it| first(plan.ledger_for(it, plan.ledger_urls())))),
         [4, 5]
@@ -60,7 +71,7 @@ fn nodes_spares_and_people_are_dealt_to_the_regions_in_turn_and_call_the_ledger_
         let region = plan.region_of(&process.host);
         assert_eq!(region, Some(process.index % 3), "{}", process.name());
         let urls = match process.service {
-            Service::Ledger => continue,
+            Service::Ledger | Service::Witness => continue,
             Service::Mirror => plan.replica_urls(),
             _ => plan.ledger_urls(),
         };

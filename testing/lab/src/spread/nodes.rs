@@ -48,10 +48,11 @@ fn flag(name: &str, value: impl Into<OsString>) -> [OsString; 2] {
 }
 
 impl Nodes {
-    /// Starts the ledger's replicas and mirrors, and waits until they are ready.
+    /// Starts the ledger's replicas, witnesses and mirrors, and waits until the ledger is ready.
     pub async fn start_ledger(&self) -> Result<()> {
         let start = async |process: &Process| match process.service {
             Service::Ledger => self.start_replica(process).await,
+            Service::Witness => self.start_witness(process),
             Service::Mirror => self.start_mirror(process).await,
             _ => Ok(()),
         };
@@ -78,13 +79,15 @@ impl Nodes {
         let (id, control) =
             (NodeId { role: Role::Ledger, index: process.index }, process.on_loopback(Port::Extra));
         let listen = self.guard(process, id, None).await?;
+        let witnesses = self.plan.all(Service::Witness).map(Process::url).collect();
         let mut flags = vec![
             flag("--data", self.data_dir(process)),
             flag("--listen", listen.to_string()),
             flag("--control", control.to_string()),
             flag("--block-ms", self.plan.scenario.ledger.block_ms.to_string()),
             flag("--fund", self.plan.identity(FUNDER)?.address().to_string()),
-            flag("--witness-beside", self.data_dir(process).with_file_name("witness")),
+            flag("--witnesses", self.detours(id, witnesses)?.join(",")),
+            flag("--witness-secret-file", self.secret_file()),
         ];
         if self.plan.replica_urls().len() > 1 {
             flags.push(flag("--replicas", self.detours(id, self.plan.replica_urls())?.join(",")));
@@ -95,6 +98,18 @@ impl Nodes {
             ..self.launch(process, "ledger", flags)
         };
         self.start_node(process, id, launch, listen).await
+    }
+
+    fn start_witness(&self, process: &Process) -> Result<()> {
+        let flags = vec![
+            flag("--data", self.data_dir(process)),
+            flag("--listen", listen_address(&self.host, process.port(Port::Public)).to_string()),
+            flag("--secret-file", self.secret_file()),
+        ];
+        let mut launch = self.launch(process, "ledger", flags);
+        launch.args.insert(1, "witness".into());
+        self.sample(process, self.spawn(&launch)?, None);
+        Ok(())
     }
 
     async fn start_mirror(&self, process: &Process) -> Result<()> {
