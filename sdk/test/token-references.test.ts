@@ -24,11 +24,15 @@ async function veilpay(line: string, name = 'ann') {
   return JSON.parse((await promisify(execFile)(binary, words, { cwd: net.dir })).stdout)
 }
 
+/** By its plain hash, or under a secret that operators have rejected, which would count as zero. */
 async function isShown(reference: string) {
   const ann = clientOf('ann')
-  const args = [ann.account.address, keccak256(stringToHex(reference))] as const
-  const call = { address: token.address, abi: tokenAbi, functionName: 'movementOf', args } as const
-  return (await ann.readContract(call)).kind !== 0
+  const call = { address: token.address, abi: tokenAbi, functionName: 'movementOf' } as const
+  const guesses = [keccak256(stringToHex(reference)), referenceKey([0n, 0n], reference)]
+  const found = guesses.map((key) =>
+    ann.readContract({ ...call, args: [ann.account.address, key] }),
+  )
+  return (await Promise.all(found)).some((it) => it.kind !== 0)
 }
 
 beforeAll(async () => {

@@ -131,7 +131,7 @@ abstract contract BackedOffice is Office {
     }
 
     function _sealForToken(uint256 value, uint8 limbs, address owner)
-        private
+        internal
         returns (bytes memory)
     {
         return _sealFor(address(token), value, limbs, owner);

@@ -58,9 +58,6 @@ contract TokenReferencesTest is BackedOffice {
     }
 
     function _halves(address caller, uint256 value) private returns (bytes[2] memory) {
-        return [
-            _encrypt(value, 8, address(token), caller),
-            _encrypt(value + 1, 8, address(token), caller)
-        ];
+        return [_sealForToken(value, 8, caller), _sealForToken(value + 1, 8, caller)];
     }
 }
