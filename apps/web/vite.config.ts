@@ -8,7 +8,7 @@ import { BUILT_IN_POLICY } from './src/policy.ts'
 // `veilpay up` knows its address. Turn on: for `npm run dev`. No journal entry covers it.
 const pages = process.env.VEILPAY_PAGES
 const codeHashOf = (name: string) => {
-  const file = new URL(`../../contracts/artifacts/${name}.bin`, import.meta.url)
+  const file = new URL(`../../contracts/${name}.bin`, import.meta.url)
   return JSON.stringify(keccak256(`0x${readFileSync(file, 'utf8')}`))
 }
 
@@ -26,7 +26,10 @@ const contentSecurityPolicy: Plugin = {
 export default defineConfig({
   // The policy allows no `data:` URLs.
   build: { target: 'es2022', chunkSizeWarningLimit: 600, assetsInlineLimit: 0 },
-  define: { PAYROLL_CODE_HASH: codeHashOf('Payroll'), PROXY_CODE_HASH: codeHashOf('Proxy') },
+  define: {
+    PAYROLL_CODE_HASH: codeHashOf('released/b170554/Payroll'),
+    PROXY_CODE_HASH: codeHashOf('artifacts/Proxy'),
+  },
   plugins: [contentSecurityPolicy],
   worker: { format: 'es' },
   server: { proxy: pages ? { '/network.json': pages, '/sample.json': pages } : {} },
