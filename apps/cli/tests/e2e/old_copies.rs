@@ -4,10 +4,15 @@ use std::{fs, process::Command};
 
 use veilpay_chain::Tag;
 use veilpay_localnet::{NodeId, Options, Plan, Role};
+use veilpay_protocol::Operation;
 
-use crate::support::{
-    command::veilpay,
-    network::{TestNet, eventually},
+use crate::{
+    parties::write_committee,
+    support::{
+        calculator::Calculator,
+        command::veilpay,
+        network::{TestNet, eventually},
+    },
 };
 
 async fn assert_ends_with(net: &TestNet, code: i32) {
@@ -72,4 +77,52 @@ async fn a_network_that_has_lost_its_witness_starts_only_on_its_owners_word() {
     assert!(refusal.contains("delete blocks.witnessed"), "{refusal}");
     fs::remove_file(net.plan().node(NodeId::LEDGER).data_dir().join("blocks.witnessed")).unwrap();
     start().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_opens_while_the_witness_is_silent_however_deep_it_lies_and_status_says_why() {
+    let net = TestNet::start(Options { gateways: 1, block_ms: 50, ..Options::small() }).await;
+    let (dir, calculator) = (net.plan().dir(), Calculator::deploy(&net).await);
+    let status = || veilpay(dir, "status --network network.toml --wait 1");
+    let file = fs::read_dir(net.plan().witness_dir()).unwrap().next().unwrap().unwrap().path();
+    let file = fs::File::open(file).unwrap();
+    file.lock().unwrap();
+
+    let (block, handles) = calculator.run(&[Operation::Constant(42)]).await.unwrap();
+    let read = calculator.read(&handles);
+    let go_on = async {
+        let head = async || net.rpc().header(Tag::Latest).await.ok().filter(|it| it.number > block + 200);
+        eventually("blocks go on", head).await;
+        // These must take in all that is held back at once.
+        for id in [NodeId::operator(0), NodeId::key(0), NodeId::gateway(0)] {
+            net.kill(id);
+            net.start(id).unwrap();
+        }
+        [NodeId::operator(1), NodeId::key(1)].into_iter().for_each(|id| net.kill(id));
+        let ran = status().await;
+        assert!(
+            ran.stdout.contains("witnesses  0 of 1 ready") && ran.stdout.contains("wait for them"),
+            "{ran:?}"
+        );
+        ran.failed(6, "too few witnesses");
+    };
+    tokio::select! {
+        opened = read => panic!("{opened:?} opened before its block was final"),
+        () = go_on => {}
+    }
+    file.unlock().unwrap();
+    assert_eq!(calculator.read(&handles).await, [42]);
+    assert!(
+        status().await.stdout.contains("witnesses  1 of 1 ready, 1 needed; on the ledger's own machine\n")
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_network_is_deployed_on_a_ledger_elsewhere_whose_witness_is_beside_it() {
+    let net = TestNet::start(Options { gateways: 1, block_ms: 50, ..Options::small() }).await;
+    write_committee(&net);
+    // This address leads to the same port, and is not one of loopback.
+    let url = format!("http://0.0.0.0:{}", net.plan().node(NodeId::LEDGER).listen.port());
+    let deploy = format!("deploy --committee committee.toml --out new.toml --key funder.key --ledger {url}");
+    veilpay(net.plan().dir(), &deploy).await.failed(3, "witnesses are on its own machine");
 }

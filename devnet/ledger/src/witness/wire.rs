@@ -135,3 +135,24 @@ pub async fn run_witness(args: WitnessArgs, stop: CancellationToken) -> anyhow::
     server.run(routes, stop).await;
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_message_opens_only_unchanged_and_an_answer_only_for_its_own_request() {
+        let [key, other] = [1, 2].map(|byte| Key::of(B256::repeat_byte(byte)));
+        let [request, earlier] = [7u64, 8].map(|nonce| key.seal(&[], &nonce).unwrap());
+        let answer = key.seal(&request, &42u64).unwrap();
+        assert_eq!(key.open(&request, &answer), Some(42u64));
+        for (key, replied_to) in [(other, &request), (key, &earlier), (key, &Vec::new())] {
+            assert_eq!(key.open::<u64>(replied_to, &answer), None);
+        }
+        for at in 0..request.len() {
+            let mut forged = request.clone();
+            forged[at] ^= 1;
+            assert_eq!(key.open::<u64>(&[], &forged), None);
+        }
+    }
+}

@@ -1,6 +1,6 @@
-//! The drill of docs/ledger.md: every replica is lost, and the network comes back from a backup that is out of date.
+//! The drill of docs/ledger-backups.md: every replica is lost, and the network comes back from a backup that is out of date.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fs};
 
 use futures::future::join_all;
 use veilpay_chain::{Rpc, Tag};
@@ -68,11 +68,34 @@ async fn a_restore_keeps_the_key_and_all_that_its_backup_had_and_revives_no_gran
     let was_final = tokio::select! { header = Box::pin(story) => header, () = load => unreachable!() };
 
     let nodes: Vec<_> = net.plan().nodes().map(|node| node.id).collect();
+    nodes.iter().for_each(|&id| net.kill(id));
+    let replicas = Vec::from_iter(net.plan().nodes_of(Role::Ledger));
+    let swap_disks = || {
+        for data in replicas.iter().map(|replica| replica.data_dir()) {
+            let [aside, draft] = ["aside", "draft"].map(|name| data.with_file_name(name));
+            [(&data, &draft), (&aside, &data), (&draft, &aside)]
+                .iter()
+                .for_each(|(a, b)| _ = fs::rename(a, b));
+        }
+    };
+    swap_disks();
     nodes.iter().for_each(|&id| net.wipe(id).unwrap());
     let (data, block_ms) = (net.plan().node(NodeId::LEDGER).data_dir(), net.plan().options().block_ms);
     let restore =
         format!("ledger restore --from backup --data {} --block-ms {block_ms} --json", data.display());
     let through = veilpay(desk.dir(), &restore).await.json()["through"].as_u64().unwrap();
+
+    // The lost replicas turn up again, and make nothing final.
+    swap_disks();
+    replicas.iter().for_each(|replica| net.start(replica.id).unwrap());
+    let has_ended = async || {
+        assert!(net.rpc().header(Tag::Finalized).await.is_err(), "a replica that was given up answers");
+        replicas.iter().find_map(|replica| net.exit_status(replica.id))
+    };
+    assert_eq!(eventually("their leader is refused", has_ended).await.code(), Some(3));
+    replicas.iter().for_each(|replica| net.kill(replica.id));
+    swap_disks();
+
     // Those who left have destroyed their keys.
     let left: Vec<_> = nodes.into_iter().filter(|id| id.role != Role::Key || sitting.contains(id)).collect();
     left.iter().for_each(|&id| net.start(id).unwrap());
