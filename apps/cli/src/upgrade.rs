@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde::Serialize;
 use veilpay_chain::{RpcError, VerifyError, verify_network};
-use veilpay_localnet::{deployment::default_change_delay_s, release, upgrade};
+use veilpay_localnet::{deployment::default_change_delay_s, earlier_upgrade, release, upgrade};
 use veilpay_node::{identity_file, network_file};
 use veilpay_protocol::{Address, Contracts};
 
@@ -41,7 +41,8 @@ pub struct DeployCodeArgs {
 
 #[derive(Args)]
 pub struct UpgradeArgs {
-    /// The network file of the first release, or that of an upgrade which a restore has undone. It is left as it is
+    /// The network file of the first release, or that of an upgrade which a restore has undone. It is left as it is.
+    /// If the ledger has another upgrade that key nodes have used, that one's file is written
     #[arg(long, env = "VEILPAY_NETWORK", value_name = "FILE")]
     network: PathBuf,
     /// The new network file to write. If it is there already, the upgrade that it describes is finished
@@ -127,20 +128,40 @@ async fn upgrade_first_release(args: UpgradeArgs, output: Output) -> Result<()> 
     };
     let (old, begun, payer) = read_inputs().map_err(|error| Exit::BadInput.because(error))?;
     let payer = connect(&old.ledger, payer).await?;
-    let (delay_s, old) = match old.needs_upgrade() {
-        true => (default_change_delay_s(), old),
-        false => {
-            let undone = upgrade::undone_by_a_restore(payer.rpc(), &old).await.map_err(refusal_or_outage)?;
-            (old.contracts.change_delay_s, undone.ok_or_else(|| Exit::BadInput.because(is_upgraded()))?)
-        }
+    let found = match begun {
+        Some(_) => None,
+        None => earlier_upgrade::find(payer.rpc(), &old).await.map_err(refusal_or_outage)?,
     };
+    if let Some(found) = &found {
+        let fixed = found.contracts.change_delay_s;
+        if found.contracts == old.contracts {
+            return Err(Exit::BadInput.because(is_upgraded()));
+        }
+        if args.change_delay.is_some_and(|asked| asked != fixed) {
+            return Err(Exit::BadInput
+                .because(format!("the ledger has an upgrade already, with a delay of {fixed} s")));
+        }
+        output.progress("The ledger has an upgrade that key nodes have used, so no other is made");
+        network_file::create(&args.out, found)?;
+    }
 
-    let network = match begun {
+    let network = match begun.or(found) {
         Some(network) => {
             verify_network(payer.rpc(), &network).await.map_err(|error| refusal_or_outage(error.into()))?;
             network
         }
         None => {
+            let (delay_s, old) = match old.needs_upgrade() {
+                true => (default_change_delay_s(), old),
+                false => {
+                    let undone =
+                        upgrade::undone_by_a_restore(payer.rpc(), &old).await.map_err(refusal_or_outage)?;
+                    (
+                        old.contracts.change_delay_s,
+                        undone.ok_or_else(|| Exit::BadInput.because(is_upgraded()))?,
+                    )
+                }
+            };
             let running = upgrade::check(payer.rpc(), &old).await.map_err(refusal_or_outage)?;
             if !running.is_empty() {
                 output.progress(format!(

@@ -164,6 +164,14 @@ impl Platform {
         Self::begun_with(PRESENT_CODE, network, factory)
     }
 
+    /// The same for each release that may have made the network, the present one first.
+    pub fn of_each_release(network: &Network, factory: Address) -> impl Iterator<Item = Self> {
+        [PRESENT_CODE]
+            .into_iter()
+            .chain(EARLIER_CODE)
+            .map(move |code| Self::begun_with(code, network, factory))
+    }
+
     fn begun_with(code: Code, network: &Network, factory: Address) -> Self {
         let (network, mut creations) = (network.as_deployed(), Vec::new());
         let founded = network.contracts.founding.map(|named| derive_founding(network, named, &mut creations));
@@ -220,10 +228,9 @@ impl Platform {
 
     /// The contracts that `network` names, if each is where the genuine one must be. It takes no ledger.
     pub fn check(network: &Network) -> Result<Self, NetworkError> {
-        let begun_with = |code| Self::begun_with(code, network, network.contracts.factory);
-        let platform = ([PRESENT_CODE].into_iter().chain(EARLIER_CODE).map(begun_with))
+        let platform = Self::of_each_release(network, network.contracts.factory)
             .find(|it| it.contracts.releases == network.contracts.releases)
-            .unwrap_or_else(|| begun_with(PRESENT_CODE));
+            .unwrap_or_else(|| Self::derive(network, network.contracts.factory));
         let listed = |contracts: &Contracts| {
             let old = contracts.founding.unwrap_or_default();
             let new = if network.needs_upgrade() { Contracts::default() } else { *contracts };

@@ -7,44 +7,29 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use veilpay_chain::Rpc;
-use veilpay_node::{identity_file, network_file};
+use veilpay_node::identity_file;
 use veilpay_protocol::{Address, Network};
 
 use crate::{
-    Ledger, NodeId, Options, Plan, Registrar, Role,
+    Ledger, NodeId, Options, Plan, Registrar, Role, earlier_upgrade,
     plan::{CONFIG_FILE, FUNDER_FILE, IDENTITY_FILE, REGISTRAR_DIR, REPLICAS_SECRET},
     upgrade::{has_code, undone_by_a_restore},
 };
 
-/// How the name of an undone upgrade's network file begins.
-const UNDONE: &str = "network-0x";
-
-/// If the ledger lacks the file's upgrade from the first release, goes back to the one that it has, or else to before any.
-///
-/// Each undone upgrade's file is kept, since a later restore may bring it back. A further upgrade would then count its
-/// inputs as zero.
+/// If the ledger does not have the file's upgrade from the first release, goes to the one that it has, or else to
+/// before any.
 pub(crate) async fn follow_the_ledgers_upgrade(plan: &mut Plan, rpc: &Rpc) -> Result<()> {
-    let is_upgraded = |it: &&Network| it.contracts.founding.is_some() && !it.needs_upgrade();
-    let Some(lost) = plan.earlier.as_ref().filter(is_upgraded) else { return Ok(()) };
-    if has_code(rpc, lost.contracts.committees).await? {
+    let Some(file) = plan.earlier.as_ref().filter(|it| it.contracts.founding.is_some()) else {
+        return Ok(());
+    };
+    if !file.needs_upgrade() && has_code(rpc, file.contracts.committees).await? {
         return Ok(());
     }
-    let mut found = None;
-    for file in fs::read_dir(plan.dir())?.collect::<Result<Vec<_>, _>>()? {
-        if file.file_name().to_string_lossy().starts_with(UNDONE) {
-            let Network { contracts, token, .. } = network_file::read(&file.path())?;
-            if has_code(rpc, contracts.committees).await? {
-                found = Some(Network { contracts, token, ..lost.clone() });
-            }
-        }
-    }
-    if found.is_none() {
-        found = undone_by_a_restore(rpc, lost).await?;
-    }
-    if found.is_some() {
-        network_file::write(&plan.dir().join(format!("network-{}.toml", lost.contracts.committees)), lost)?;
-        plan.earlier = found;
-    }
+    let found = match earlier_upgrade::find(rpc, file).await? {
+        None => undone_by_a_restore(rpc, file).await?,
+        found => found,
+    };
+    plan.earlier = found.or(plan.earlier.take());
     Ok(())
 }
 

@@ -16,6 +16,7 @@
 pub mod changes;
 pub mod deployment;
 mod earlier;
+pub mod earlier_upgrade;
 mod launch;
 mod localnet;
 mod nodes;

@@ -23,8 +23,7 @@ const RESTORE_HEIGHT: (Address, U256) = (Address::new(*b"veilpay: nonce floor"),
 
 /// The `network` as it was in the first release, if its ledger has been restored to before its upgrade.
 ///
-/// Any other ledger that lacks the contracts may be behind, or have another upgrade, whose inputs a further one would
-/// count as zero.
+/// Any other ledger that lacks the contracts may be behind. Look for [another upgrade](crate::earlier_upgrade) first.
 pub async fn undone_by_a_restore(rpc: &Rpc, network: &Network) -> Result<Option<Network>> {
     let Contracts { executor, committees, change_delay_s, founding, .. } = network.contracts;
     let Some(founding) = founding.filter(|_| !network.needs_upgrade()) else { return Ok(None) };
@@ -88,7 +87,12 @@ pub async fn deploy(sender: &Sender, old: &Network, change_delay_s: u32) -> Resu
     let mut network = old.clone();
     network.contracts.change_delay_s = change_delay_s;
     network.contracts = create_contracts(sender, &network).await?.contracts;
-    let (rpc, checkpoints) = (sender.rpc(), network.contracts.checkpoints);
+    with_its_seed(sender.rpc(), network).await
+}
+
+/// Fills in what only the upgrade's block has decided.
+pub(crate) async fn with_its_seed(rpc: &Rpc, mut network: Network) -> Result<Network> {
+    let checkpoints = network.contracts.checkpoints;
     let since = rpc.call(checkpoints, &sinceCall, Tag::Finalized).await?;
     let seed = rpc.call(checkpoints, &seedCall, Tag::Finalized).await?;
     ensure!(!seed.is_zero(), "this ledger does not tell contracts the hash of the previous block");

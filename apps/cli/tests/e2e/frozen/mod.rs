@@ -1,6 +1,7 @@
 //! What a release stored opens whole, and goes on working. See testing/frozen.
 
 mod anvil;
+mod earlier_upgrades;
 mod lost_references;
 mod releasing;
 mod second_release;
@@ -87,11 +88,6 @@ impl<E: DeserializeOwned> Thawed<E> {
         let tar =
             Command::new("tar").arg("-xf").arg(frozen.with_extension("tar.xz")).current_dir(&dir).status();
         assert!(tar.unwrap().success());
-        // The folders were made under a clock that was set back. Until the machine that made them restarts, these
-        // notes would have the ledger take today's date for a leap.
-        for replica in 0..3 {
-            _ = fs::remove_file(dir.path().join(format!(".veilpay/ledger-{replica:02}/data/clock")));
-        }
         Self {
             dir,
             expected: serde_json::from_slice(&fs::read(frozen.with_extension("json")).unwrap()).unwrap(),
@@ -270,6 +266,7 @@ async fn a_network_that_is_restored_to_before_its_upgrade_is_upgraded_again() {
     let (lost, head) = (first.network().contracts, first.rpc().header(Tag::Head).await.unwrap().number);
     veilpay(dir, "down").await.succeeded();
     copy("after");
+    fs::copy(folder.join("network.toml"), folder.join("first.toml")).unwrap();
     restore("before", head).await;
     let client = thawed.up("").await;
     // A restore revokes the grants that some other figures need.
@@ -277,10 +274,16 @@ async fn a_network_that_is_restored_to_before_its_upgrade_is_upgraded_again() {
     assert_eq!(thawed.savings(&client).await, thawed.expected.apps.jar.sum);
 
     let upgrade = async |file: &str| {
-        veilpay(dir, &format!("network upgrade --network .veilpay/{file} --out new.toml --key ed.key")).await
+        veilpay(
+            dir,
+            &format!("network upgrade --network .veilpay/{file} --out new.toml --key .veilpay/funder.key"),
+        )
+        .await
     };
     upgrade("network.toml").await.failed(3, "of this release already");
-    upgrade(&format!("network-{}.toml", lost.committees)).await.failed(4, "still run");
+    // The first upgrade's file leads to the one that the ledger has now.
+    upgrade("first.toml").await.succeeded();
+    assert_eq!(network_file::read(&dir.join("new.toml")).unwrap().contracts, client.network().contracts);
 
     restore("after", head + 1_000).await;
     assert_eq!(thawed.up("").await.network().contracts, lost, "it is upgraded twice");
