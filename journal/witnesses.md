@@ -7,6 +7,8 @@ Three more corrected the clock. With `restore` they had 1,661 lines and 40 const
 
 All but the first three acted only after the harm. Four tests were still expected to fail: a whole machine that is taken back, a ledger that was only cut off while it was restored, a snapshot whose next block was dropped, and a clock that is wrong at the start.
 
+6e313435 replaced them all.
+
 ## The rule
 
 Before any code, a search went through every history of two copies of a folder and three witnesses, with up to four records and three starts.
