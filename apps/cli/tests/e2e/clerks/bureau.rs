@@ -5,7 +5,7 @@ use super::{Desk, assert_shows, veilpay};
 #[tokio::test(flavor = "multi_thread")]
 async fn an_unread_column_stops_a_file_until_the_firm_ignores_it_and_one_kind_of_check_is_accepted_at_a_time()
 {
-    let (desk, [ann, bob]) = Desk::staffed().await;
+    let (desk, [ann, bob]) = Desk::quick_and_staffed().await;
     desk.write("it.csv", format!("address,bonus,Wishes\n{ann},1.00,Give to charity\n{bob},,"));
     let pay = async |options: &str| {
         veilpay(desk.dir(), &desk.line("boss", &format!("payroll pay it.csv --period {options}"))).await
@@ -28,7 +28,7 @@ async fn an_unread_column_stops_a_file_until_the_firm_ignores_it_and_one_kind_of
 
 #[tokio::test(flavor = "multi_thread")]
 async fn each_payment_counts_in_one_run_and_a_quarter_is_not_called_empty() {
-    let (desk, [ann, bob]) = Desk::staffed().await;
+    let (desk, [ann, bob]) = Desk::quick_and_staffed().await;
     for (worker, net) in [(ann, 2000), (bob, 800)] {
         desk.write("it.csv", format!("address,net\n{worker},{net}"));
         desk.boss("pay it.csv --period 2027-01 --accept staff-left-out").await.succeeded();
@@ -53,7 +53,7 @@ async fn each_payment_counts_in_one_run_and_a_quarter_is_not_called_empty() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_reference_in_another_spelling_is_neither_called_done_nor_paid() {
-    let (desk, [ann, _]) = Desk::staffed().await;
+    let (desk, [ann, _]) = Desk::quick_and_staffed().await;
     desk.write("it.csv", format!("address,bonus\n{ann},75"));
     let pay = async |reference: &str| {
         desk.boss(&format!("pay it.csv --period 2027-01 --off-cycle {reference}")).await

@@ -37,7 +37,7 @@ async fn only_the_larger_limit_is_set_aside_and_a_pay_repays_an_advance_that_ove
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_worker_who_always_draws_first_delays_the_token_by_one_pay_at_most() {
-    let (desk, [ann, bob]) = Desk::staffed().await;
+    let (desk, [ann, bob]) = Desk::quick_and_staffed().await;
     desk.net.fund(&[ann, bob]).await.unwrap();
     let adopt = format!("use-token --token {} --yes", desk.give_dollars().await);
     desk.boss(&format!("limit {bob} 0")).await.succeeded();

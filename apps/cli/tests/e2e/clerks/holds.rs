@@ -27,7 +27,7 @@ impl Desk {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn only_a_release_or_its_own_file_ends_a_hold_and_either_officer_can_release() {
-    let (desk, [ann, bob]) = Desk::staffed().await;
+    let (desk, [ann, bob]) = Desk::quick_and_staffed().await;
     desk.write("ann.csv", format!("address,bonus\n{ann},100\n"));
     desk.write("bob.csv", format!("address,bonus\n{bob},15000\n"));
     for line in ["ann.csv", "bob.csv --hold", "ann.csv"] {
@@ -91,7 +91,7 @@ async fn an_unfinished_withdrawal_is_shown_and_can_always_be_called_off() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_command_that_another_clerk_overtakes_says_what_is_true() {
-    let (desk, [ann, bob]) = Desk::staffed().await;
+    let (desk, [ann, bob]) = Desk::quick_and_staffed().await;
     desk.write("other.csv", format!("address,bonus\n{ann},900\n{bob},900\n"));
     let office = Office::from(desk);
     let boss = async |line: &str| office.run("boss", &format!("payroll {line}")).await;
@@ -123,7 +123,7 @@ async fn a_command_that_another_clerk_overtakes_says_what_is_true() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_file_with_nothing_left_to_send_is_still_held_against_what_was_paid() {
-    let (desk, [ann, _]) = Desk::staffed().await;
+    let (desk, [ann, _]) = Desk::quick_and_staffed().await;
     desk.boss("pay pay.csv --period 2027-01 --hold").await.succeeded();
     let job = |bonus| {
         let rows =

@@ -34,7 +34,7 @@ impl Desk {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_second_approver_signs_only_what_its_own_file_says() {
-    let (desk, [ann, bob]) = Desk::staffed().await;
+    let (desk, [ann, bob]) = Desk::quick_and_staffed().await;
     let [boss, cfo, heir, auditor] = ["boss", "cfo", "heir", "auditor"].map(|name| desk.party(name));
     let officers = format!("--employer {boss} --approver {cfo}");
     desk.boss(&format!("officers {officers}")).await.failed(3, "payroll consent");
@@ -111,7 +111,7 @@ async fn a_second_approver_signs_only_what_its_own_file_says() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_worker_who_loses_its_key_keeps_its_history_and_its_debt() {
-    let (desk, [ann, _]) = Desk::staffed().await;
+    let (desk, [ann, _]) = Desk::quick_and_staffed().await;
     let spare = desk.party("spare");
     desk.boss("pay pay.csv --period 2027-01").await.succeeded();
     desk.run("ann", "advance 300 --payer boss").await.succeeded();
@@ -131,7 +131,7 @@ async fn a_worker_who_loses_its_key_keeps_its_history_and_its_debt() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_contract_wallet_can_be_the_employer_and_a_worker() {
-    let desk = Desk::open().await;
+    let desk = Desk::quick().await;
     let (firms, anns) = (desk.wallet_of("owner").await, desk.wallet_of("ann").await);
     desk.net.fund(&[desk.party("owner"), desk.party("ann"), desk.party("thief")]).await.unwrap();
     let officers = format!("--employer {firms}");

@@ -43,7 +43,7 @@ use veilpay_protocol::Address;
 
 use crate::support::{
     command::{Ran, veilpay},
-    network::TestNet,
+    network::{TestNet, quick},
 };
 
 const CREATE: &str =
@@ -61,21 +61,32 @@ impl Desk {
         Self::with(Options::small().registrar).await
     }
 
+    async fn quick() -> Self {
+        Self::on(quick()).await
+    }
+
     async fn with(registrar: Registrar) -> Self {
-        let net = TestNet::start(Options {
-            registrar,
-            ledger: Ledger::Bundled { nodes: 1, control: true },
-            ..Options::small()
-        });
+        Self::on(Options { registrar, ..Options::small() }).await
+    }
+
+    async fn on(options: Options) -> Self {
+        let net = TestNet::start(Options { ledger: Ledger::Bundled { nodes: 1, control: true }, ..options });
         let mut desk = Self { net: net.await, dir: tempfile::tempdir().unwrap(), payroll: String::new() };
         desk.net.fund(&[desk.party("boss")]).await.unwrap();
         desk.payroll = desk.create("").await;
         desk
     }
 
-    /// With $100,000 in the treasury, Ann at $5,000 with a limit of $1,000, and Bob at $3,000.
     pub async fn staffed() -> (Self, [Address; 2]) {
-        let desk = Self::open().await;
+        Self::staff(Self::open().await).await
+    }
+
+    pub async fn quick_and_staffed() -> (Self, [Address; 2]) {
+        Self::staff(Self::quick().await).await
+    }
+
+    /// With $100,000 in the treasury, Ann at $5,000 with a limit of $1,000, and Bob at $3,000.
+    async fn staff(desk: Self) -> (Self, [Address; 2]) {
         let [ann, bob] = ["ann", "bob"].map(|name| desk.party(name));
         desk.write(
             "staff.csv",

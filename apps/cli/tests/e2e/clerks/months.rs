@@ -4,7 +4,7 @@ use super::{Desk, assert_shows};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn three_months_with_mistakes_end_with_every_figure_right() {
-    let (desk, [ann, bob]) = Desk::staffed().await;
+    let (desk, [ann, bob]) = Desk::quick_and_staffed().await;
     assert_eq!(desk.create("").await, desk.payroll);
 
     // January: a bonus has a zero too many, and is found in the register.
@@ -103,7 +103,7 @@ async fn three_months_with_mistakes_end_with_every_figure_right() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_debt_is_repaid_in_instalments_and_charged_in_full_by_a_dismissal() {
-    let (desk, [ann, bob]) = Desk::staffed().await;
+    let (desk, [ann, bob]) = Desk::quick_and_staffed().await;
     desk.net.fund(&[ann]).await.unwrap();
     desk.run("bob", "advance 1 --payer boss").await.failed(4, "no credit");
     desk.run("ann", "advance 700").await.succeeded();
@@ -145,7 +145,7 @@ async fn a_debt_is_repaid_in_instalments_and_charged_in_full_by_a_dismissal() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_firm_is_renamed_and_dismisses_a_file_only_when_told_to() {
-    let (desk, [ann, bob]) = Desk::staffed().await;
+    let (desk, [ann, bob]) = Desk::quick_and_staffed().await;
     for line in ["name Zenith", "terms staff.csv", "pay pay.csv --period 2027-01"] {
         desk.boss(line).await.succeeded();
     }

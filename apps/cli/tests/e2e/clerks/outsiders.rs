@@ -4,7 +4,7 @@ use super::{Desk, assert_shows};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_outsider_reads_what_it_was_granted_until_that_is_revoked() {
-    let (desk, [ann, bob]) = Desk::staffed().await;
+    let (desk, [ann, bob]) = Desk::quick_and_staffed().await;
     let [auditor, taxman] = ["auditor", "taxman"].map(|name| desk.party(name));
     desk.write("ann.csv", format!("address,bonus\n{ann},100\n"));
     desk.boss("pay ann.csv --period 2027-01 --yes").await.succeeded();

@@ -31,7 +31,7 @@ impl Desk {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_approver_checks_all_that_a_proposal_says() {
-    let (desk, [ann, bob]) = Desk::staffed().await;
+    let (desk, [ann, bob]) = Desk::quick_and_staffed().await;
     desk.boss(&format!("dismiss {bob}")).await.succeeded();
     desk.appoint_cfo().await;
     desk.boss("hire staff.csv --rehire --proposal job.json").await.failed(5, "waits for");
@@ -65,7 +65,7 @@ async fn an_approver_checks_all_that_a_proposal_says() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn under_an_approver_no_spent_or_held_up_approval_is_taken_for_the_last_word() {
-    let (desk, [_, bob]) = Desk::staffed().await;
+    let (desk, [_, bob]) = Desk::quick_and_staffed().await;
     let [boss, cfo, heir] = ["boss", "cfo", "heir"].map(|name| desk.party(name));
     desk.boss(&format!("dismiss {bob}")).await.succeeded();
     desk.appoint_cfo().await;

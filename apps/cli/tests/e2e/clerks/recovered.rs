@@ -21,7 +21,7 @@ impl Desk {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_payslip_of_a_former_key_has_its_year_to_date_in_whatever_order() {
-    let (desk, [ann, _]) = Desk::staffed().await;
+    let (desk, [ann, _]) = Desk::quick_and_staffed().await;
     let spare = desk.party("spare");
     desk.net.fund(&[ann, spare]).await.unwrap();
     for month in 1..=6 {
@@ -47,7 +47,7 @@ async fn a_payslip_of_a_former_key_has_its_year_to_date_in_whatever_order() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_wallet_opens_two_old_payslips_at_once_and_its_next_signer_draws_no_reference_again() {
-    let (desk, [ann, _]) = Desk::staffed().await;
+    let (desk, [ann, _]) = Desk::quick_and_staffed().await;
     let wallet = desk.wallet_of_anyone().await;
     desk.net.fund(&[ann, desk.party("first"), desk.party("second")]).await.unwrap();
     for month in [1, 2] {

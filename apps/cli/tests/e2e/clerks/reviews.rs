@@ -4,7 +4,7 @@ use super::Desk;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn each_kind_of_file_is_held_against_the_staff_and_a_dry_run_agrees() {
-    let (desk, [ann, bob]) = Desk::staffed().await;
+    let (desk, [ann, bob]) = Desk::quick_and_staffed().await;
     let (cy, long) = (desk.party("cy"), "x".repeat(385));
     let off_cycle = "pay it.csv --period 2027-01 --off-cycle spot";
     for (command, file, words) in [
@@ -43,7 +43,7 @@ async fn each_kind_of_file_is_held_against_the_staff_and_a_dry_run_agrees() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_pay_file_is_held_against_the_salaries_and_the_days_that_were_paid() {
-    let (desk, [ann, bob]) = Desk::staffed().await;
+    let (desk, [ann, bob]) = Desk::quick_and_staffed().await;
     desk.write("ann.csv", format!("address,salary,bonus\n{ann},5000,10"));
     desk.write("bob.csv", format!("address,salary,gross,federal,net\n{bob},3000,3000,500,2500"));
     for line in [

@@ -58,7 +58,7 @@ async fn a_worker_with_too_little_gas_is_relayed() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_repeat_with_other_words_is_never_taken_for_done() {
-    let (desk, [ann, _]) = Desk::staffed().await;
+    let (desk, [ann, _]) = Desk::quick_and_staffed().await;
     desk.boss("pay pay.csv --period 2027-01 --hold").await.succeeded();
     desk.boss(&format!("reverse {ann}")).await.succeeded();
     desk.boss("pay pay.csv --period 2027-01 --hold").await.succeeded();
@@ -86,7 +86,7 @@ async fn a_repeat_with_other_words_is_never_taken_for_done() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_clerk_whose_clock_is_two_hours_slow_pays() {
-    let (desk, _) = Desk::staffed().await;
+    let (desk, _) = Desk::quick_and_staffed().await;
     let mut pay = command(desk.dir(), &desk.line("boss", "payroll pay pay.csv --period 2027-01"));
     pay.env("LD_PRELOAD", build_library("tests/e2e/slow_clock.c", desk.dir()));
     let ran = tokio::process::Command::from(pay).output().await.unwrap();

@@ -27,6 +27,11 @@ pub fn full_size() -> Options {
     Options { block_ms: 500, ..Options::default() }
 }
 
+/// For a test that mostly waits for finality, and in which nothing fails or races.
+pub fn quick() -> Options {
+    Options { block_ms: 50, ..Options::small() }
+}
+
 impl TestNet {
     pub async fn start(options: Options) -> Self {
         Self::start_with(options, |_| ()).await
