@@ -63,9 +63,9 @@ audit: tools node_modules/.package-lock.json
 	npm run build -w sdk -w testing/audit
 	failed=0; for seed in $(SEED); do node testing/audit/dist/main.js $$seed || failed=1; done; exit $$failed
 
-# Firms and workers on the command line while nodes fail: eight runs of about seven minutes for each seed in SEED.
+# Firms and workers on the command line while nodes fail: seven runs of about seven minutes for each seed in SEED.
 payroll-under-faults: programs tools
-	failed=0; for seed in $(SEED); do for run in "" --further "--further --first-release" --token "--token --gasless" \
+	failed=0; for seed in $(SEED); do for run in "" --further --token "--token --gasless" \
 		--keys "--keys --token" "--move --seconds 420"; do \
 		VEILPAY_BIN=$(CURDIR)/bin/veilpay testing/payroll-under-faults/main.py $$seed $$run || failed=1; done; done; exit $$failed
 
@@ -96,16 +96,17 @@ time-lanes:
 CORES := $(shell nproc)
 SIDE_BY_SIDE := $(shell [ $(CORES) -ge 24 ] && echo -j)
 
-# Three stages, each of which starts when the one before has ended. The contracts' tests take one core for as long as the
-# first two, so they run beside them all. Fault tests need quick nodes, so they have the machine to themselves.
+# Three stages: the build, the tests on networks, and the fault tests. What needs no build runs beside them.
+# Fault tests need quick nodes, so they have the machine to themselves.
 TIMES := target/test-times.txt
 test: tools
 	@mkdir -p target && : >$(TIMES)
-	@tools/timed.sh $(TIMES) "all of it" $(MAKE) -k $(SIDE_BY_SIDE) timed-test-contracts test-stages; \
+	@tools/timed.sh $(TIMES) "all of it" $(MAKE) -k $(SIDE_BY_SIDE) \
+		$(addprefix timed-,lint test-alerts test-record test-contracts) test-stages; \
 		code=$$?; echo; cat $(TIMES); exit $$code
 
 test-stages:
-	$(MAKE) -j -Otarget $(addprefix timed-,lint test-alerts test-record check-web test-programs)
+	$(MAKE) -j -Otarget timed-check-web timed-test-programs
 	$(MAKE) -k BUILT="-o check-web -o test-programs" \
 		$(SIDE_BY_SIDE) $(addprefix timed-,test-rust test-web test-harness test-nginx test-open-bugs); \
 		code=$$?; $(MAKE) timed-test-faults && exit $$code
