@@ -17,6 +17,11 @@ export function as_anyone(page: any, firm: string, request: string): Promise<str
 export function as_employer(page: any, firm: string, request: string): Promise<string>;
 
 /**
+ * Answers one request of a visitor that is a contract wallet. The page must be able to sign as the reader.
+ */
+export function as_wallet(page: any, firm: string, request: string): Promise<string>;
+
+/**
  * Answers one request of the page's visitor: for itself, or for the worker `hired_as`, whom it has taken over from.
  */
 export function as_worker(page: any, firm: string, request: string, hired_as?: string | null): Promise<string>;
@@ -32,14 +37,14 @@ export function check_move(page: any, old: string, paid_until: string): Promise<
 export function create(page: any, firm: string): Promise<string>;
 
 /**
+ * Has a contract wallet sign as it did for earlier releases, and gives the secret keys that they derived from that.
+ */
+export function earlier_readers(page: any): Promise<string>;
+
+/**
  * See [`Move::finish`].
  */
 export function finish_move(page: any, old: string, paid_until: string, successor: string): Promise<string>;
-
-/**
- * See [`rules::is_contract`].
- */
-export function is_contract(code: Uint8Array | number[]): boolean;
 
 /**
  * See [`sheet::MAX_BYTES`].
@@ -57,10 +62,19 @@ export function outline(file: Uint8Array | number[], layout: string): string;
 export function plan(page: any, firm: string, purpose: string, file: Uint8Array | number[], layout: string): Promise<string>;
 
 /**
- * Has the page's sender sign in, and gives the secret keys of its reader and of that of 0.2.0, whether that
- * is exposed, and whether the signature has a secret.
+ * See [`Employer::remember`].
+ */
+export function remember(page: any, firm: string, choices: string): Promise<string>;
+
+/**
+ * Has the page's sender, which is a plain key, sign in. Gives the secret key of its reader.
  */
 export function sign_in(page: any): Promise<string>;
+
+/**
+ * See [`Employer::unignore`].
+ */
+export function unignore(page: any, firm: string, header: string): Promise<string>;
 
 export type InitInput = RequestInfo | URL | Response | BufferSource | WebAssembly.Module;
 
@@ -69,15 +83,18 @@ export interface InitOutput {
     readonly address_of: (a: any, b: number, c: number) => [number, number, number, number];
     readonly as_anyone: (a: any, b: number, c: number, d: number, e: number) => any;
     readonly as_employer: (a: any, b: number, c: number, d: number, e: number) => any;
+    readonly as_wallet: (a: any, b: number, c: number, d: number, e: number) => any;
     readonly as_worker: (a: any, b: number, c: number, d: number, e: number, f: number, g: number) => any;
     readonly check_move: (a: any, b: number, c: number, d: number, e: number) => any;
     readonly create: (a: any, b: number, c: number) => any;
+    readonly earlier_readers: (a: any) => any;
     readonly finish_move: (a: any, b: number, c: number, d: number, e: number, f: number, g: number) => any;
-    readonly is_contract: (a: number, b: number) => number;
     readonly max_bytes: () => number;
     readonly outline: (a: number, b: number, c: number, d: number) => [number, number, number, number];
     readonly plan: (a: any, b: number, c: number, d: number, e: number, f: number, g: number, h: number, i: number) => any;
+    readonly remember: (a: any, b: number, c: number, d: number, e: number) => any;
     readonly sign_in: (a: any) => any;
+    readonly unignore: (a: any, b: number, c: number, d: number, e: number) => any;
     readonly wasm_bindgen__convert__closures_____invoke__h0e9c35b4ae84bb35: (a: number, b: number, c: any, d: any) => void;
     readonly wasm_bindgen__convert__closures_____invoke__hcd3a2ffef66ce637: (a: number, b: number, c: any) => [number, number];
     readonly __wbindgen_malloc: (a: number, b: number) => number;

@@ -74,6 +74,29 @@ export function as_employer(page, firm, request) {
 }
 
 /**
+ * Answers one request of a visitor that is a contract wallet. The page must be able to sign as the reader.
+ * @param {any} page
+ * @param {string} firm
+ * @param {string} request
+ * @returns {Promise<string>}
+ */
+export function as_wallet(page, firm, request) {
+    let ptr0, len0, ptr1, len1;
+    try {
+        ptr0 = passStringToWasm0(firm, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
+        len0 = WASM_VECTOR_LEN;
+        ptr1 = passStringToWasm0(request, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
+        len1 = WASM_VECTOR_LEN;
+    } catch (e) {
+        if (ptr1) { wasm.__wbindgen_free(ptr1, len1 * 1, 1); }
+        if (ptr0) { wasm.__wbindgen_free(ptr0, len0 * 1, 1); }
+        throw e;
+    }
+    const ret = wasm.as_wallet(page, ptr0, len0, ptr1, len1);
+    return ret;
+}
+
+/**
  * Answers one request of the page's visitor: for itself, or for the worker `hired_as`, whom it has taken over from.
  * @param {any} page
  * @param {string} firm
@@ -137,6 +160,16 @@ export function create(page, firm) {
 }
 
 /**
+ * Has a contract wallet sign as it did for earlier releases, and gives the secret keys that they derived from that.
+ * @param {any} page
+ * @returns {Promise<string>}
+ */
+export function earlier_readers(page) {
+    const ret = wasm.earlier_readers(page);
+    return ret;
+}
+
+/**
  * See [`Move::finish`].
  * @param {any} page
  * @param {string} old
@@ -161,18 +194,6 @@ export function finish_move(page, old, paid_until, successor) {
     }
     const ret = wasm.finish_move(page, ptr0, len0, ptr1, len1, ptr2, len2);
     return ret;
-}
-
-/**
- * See [`rules::is_contract`].
- * @param {Uint8Array | number[]} code
- * @returns {boolean}
- */
-export function is_contract(code) {
-    const ptr0 = passArray8ToWasm0(code, wasm.__wbindgen_malloc);
-    const len0 = WASM_VECTOR_LEN;
-    const ret = wasm.is_contract(ptr0, len0);
-    return ret !== 0;
 }
 
 /**
@@ -252,13 +273,58 @@ export function plan(page, firm, purpose, file, layout) {
 }
 
 /**
- * Has the page's sender sign in, and gives the secret keys of its reader and of that of 0.2.0, whether that
- * is exposed, and whether the signature has a secret.
+ * See [`Employer::remember`].
+ * @param {any} page
+ * @param {string} firm
+ * @param {string} choices
+ * @returns {Promise<string>}
+ */
+export function remember(page, firm, choices) {
+    let ptr0, len0, ptr1, len1;
+    try {
+        ptr0 = passStringToWasm0(firm, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
+        len0 = WASM_VECTOR_LEN;
+        ptr1 = passStringToWasm0(choices, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
+        len1 = WASM_VECTOR_LEN;
+    } catch (e) {
+        if (ptr1) { wasm.__wbindgen_free(ptr1, len1 * 1, 1); }
+        if (ptr0) { wasm.__wbindgen_free(ptr0, len0 * 1, 1); }
+        throw e;
+    }
+    const ret = wasm.remember(page, ptr0, len0, ptr1, len1);
+    return ret;
+}
+
+/**
+ * Has the page's sender, which is a plain key, sign in. Gives the secret key of its reader.
  * @param {any} page
  * @returns {Promise<string>}
  */
 export function sign_in(page) {
     const ret = wasm.sign_in(page);
+    return ret;
+}
+
+/**
+ * See [`Employer::unignore`].
+ * @param {any} page
+ * @param {string} firm
+ * @param {string} header
+ * @returns {Promise<string>}
+ */
+export function unignore(page, firm, header) {
+    let ptr0, len0, ptr1, len1;
+    try {
+        ptr0 = passStringToWasm0(firm, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
+        len0 = WASM_VECTOR_LEN;
+        ptr1 = passStringToWasm0(header, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
+        len1 = WASM_VECTOR_LEN;
+    } catch (e) {
+        if (ptr1) { wasm.__wbindgen_free(ptr1, len1 * 1, 1); }
+        if (ptr0) { wasm.__wbindgen_free(ptr0, len0 * 1, 1); }
+        throw e;
+    }
+    const ret = wasm.unignore(page, ptr0, len0, ptr1, len1);
     return ret;
 }
 function __wbg_get_imports() {
@@ -366,7 +432,7 @@ function __wbg_get_imports() {
             return ret;
         },
         __wbindgen_generic_0000000000000001: function(arg0, arg1) {
-            // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [Externref], shim_idx: 233, ret: Result(Unit), inner_ret: Some(Result(Unit)) }, mutable: true }) -> Externref`.
+            // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [Externref], shim_idx: 235, ret: Result(Unit), inner_ret: Some(Result(Unit)) }, mutable: true }) -> Externref`.
             const ret = makeMutClosure(arg0, arg1, wasm_bindgen__convert__closures_____invoke__hcd3a2ffef66ce637);
             return ret;
         },
