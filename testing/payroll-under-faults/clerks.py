@@ -61,7 +61,7 @@ class RashOffice(Office):
                 rows[1] = DOUBTS[doubt](rows)
                 file = self.write(dice, ["address,bonus,name", *map(",".join, rows)])
                 probe = {"firm": firm.index, "doubt": doubt, "tries": []}
-                words = ["payroll", "pay", file, "--run", firm.run + 1000, "--again", "--payroll", firm.address]
+                words = ["payroll", "pay", file, "--run", firm.run + 1000, "--payroll", firm.address]
                 words += ["--period", "2024-01", "--yes"]
                 self.try_once(probe, [*words, "--key", self.keys[firm.employer], "--network", self.network_file], 40, None)
                 self.record["doubtful_files"].append(probe)
@@ -70,7 +70,7 @@ class RashOffice(Office):
         """A second clerk, who has the employer's key too, sometimes starts something that clashes at the same time."""
         own = self.hazards.dice(f"clerk {next(self.numbers)}")
         is_due = "clerks" in self.hazards.names and not self.calm.is_set() and not kill_after and own.random() < 0.3
-        rival = is_due and firm.is_open.is_set() and self.rival(own, firm, verb, args)
+        rival = is_due and firm.is_new and firm.is_open.is_set() and self.rival(own, firm, verb, args)
         if not rival:
             return super().do(dice, firm, who, verb, kill_after, **args)
         start = self.now()
@@ -85,14 +85,8 @@ class RashOffice(Office):
     @staticmethod
     def rival(dice, firm, verb, args):
         worker = args.get("worker")
-        if firm.is_new and verb == "pay":
+        if verb == "pay":
             return firm.rival(dice)
-        if verb == "pay" and args["run"] == firm.run and "batch" in args and not args.get("again"):
-            if dice.random() < 0.3:
-                return "rates", {"rates": [dice.randint(1000, 2000), dice.randint(0, 500), 620, 0]}
-            firm.run += 1
-            firm.files[firm.run] = args["bonuses"]
-            return "pay", {**args, "run": firm.run}
         if verb == "salary":
             return "limit", {"worker": worker, "cents": dice.randint(args["cents"] // 2, args["cents"] * 3 // 2)}
         if verb == "limit":

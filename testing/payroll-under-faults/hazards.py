@@ -12,8 +12,8 @@ from faults import Faults
 from people import Office
 
 USUAL = ["disks", "files", "clerks", "raw", "fronts", "cuts", "clocks", "strangers"]
-# These take the place of some sudden kills, clean restarts and ordinary pay runs, so they have a run of their own.
-FURTHER = USUAL + ["backups", "full", "rests", "bidders"]
+# These take the place of some sudden kills and clean restarts, so they have a run of their own.
+FURTHER = USUAL + ["backups", "full", "bidders"]
 # Off by default. Gain: the replicas' clocks are wrong too. Not measured. Why off: each replica's witness shares its
 # clock here, and two that are wrong outvote the third. Turn on: with `--hazards`, to see that limit. See journal/bugs/ledger-clock-jump.md.
 BEYOND_THE_LIMITS = ["ledger-clock"]
@@ -40,7 +40,6 @@ class Hazards:
     def office(self, *args):
         office = clerks.RashOffice(self, *args) if {"files", "clerks"} & set(self.names) else Office(*args)
         self.bidder = office.person() if "bidders" in self.names else None
-        office.leaves_two_rests = "rests" in self.names
         return office
 
     def faults(self, *args):

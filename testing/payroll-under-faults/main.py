@@ -24,7 +24,6 @@ from hazards import FURTHER, BEYOND_THE_LIMITS, USUAL, Hazards
 from key_people import KeyFirm, KeyTokenFirm
 from move_people import MovingFirm
 from network import Network, until
-from people import Firm
 from period_people import PeriodFirm
 from token_people import TokenFirm
 
@@ -70,7 +69,7 @@ def play(options, root, record):
         network.take_over(hazards.prepare)
         witness = ledger.Witness(network.of("ledger"), record["polls"], now)
         office = hazards.office(network, witness, record, root, now, calm)
-        kind = Firm if options.first_release else TokenFirm if options.token else PeriodFirm
+        kind = TokenFirm if options.token else PeriodFirm
         kind = {"move": MovingFirm, "keys": KeyTokenFirm if options.token else KeyFirm}.get(options.play, kind)
         has_token = issubclass(kind, TokenFirm)
         office.firms = [kind(office, index) for index in range(options.firms)]
@@ -84,6 +83,8 @@ def play(options, root, record):
         if has_token:
             office.token = network.run("fund", *(it for firm in office.firms for it in firm.employers), "--dollars", 10**9, *funder)["token"].lower()
 
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(lambda firm: firm.prepare(), office.firms))
         say(f"Playing for {options.seconds} s")
         if not options.no_faults:
             faults = hazards.faults(network, witness, record, now, calm)
@@ -124,8 +125,8 @@ def play(options, root, record):
             receipt = ledger.call(url, "eth_getTransactionReceipt", call["transaction"], timeout=30)
             call["outcome"] = ["reverted", "ran"][int(receipt["status"], 16)] if receipt else "dropped"
         for firm in office.firms:
-            entry = {"address": firm.address, "founded_as": firm.moved_from or firm.address, "employer": firm.employers[0]}
-            record["firms"].append({**entry, "events": firm.final_events(url, last), "is_new": firm.is_new})
+            entry = {"address": firm.address, "founded_as": firm.founded_as or firm.address, "employer": firm.employers[0]}
+            record["firms"].append({**entry, "events": firm.final_events(url, last)})
         if has_token:
             record["arrivals"] = token_ledger.arrivals(url, office.token, last)
     finally:
@@ -174,13 +175,12 @@ def main():
     parser.add_argument("--no-faults", action="store_true", help="a control: only clients are killed")
     known = sorted({*USUAL, *FURTHER, *BEYOND_THE_LIMITS})
     parser.add_argument("--hazards", nargs="*", choices=known, default=USUAL, help="see README.md")
-    # Off by default. Gain: four more hazards, of which `bidders` showed journal/bugs/unread-searches.md. Not measured
+    # Off by default. Gain: three more hazards, of which `bidders` showed journal/bugs/unread-searches.md. Not measured
     # otherwise. Why off: they displace some of the usual faults: with `full`, only three kills in ten are sudden. Turn
     # on: for a second run beside the usual one, as `make payroll-under-faults` does. See
     # journal/bugs/audit-forges-on-readers-thread.md.
     parser.add_argument("--further", dest="hazards", action="store_const", const=FURTHER, help="the second run of README.md")
     kinds = parser.add_mutually_exclusive_group()
-    kinds.add_argument("--first-release", action="store_true", help="play firms of the first release")
     kinds.add_argument("--token", action="store_true", help="play firms that pay in a token")
     kinds.add_argument("--move", dest="play", action="store_const", const="move", help="play old firms that move, and then get a token")
     parser.add_argument("--keys", action="store_true", help="play second approvers, changes of key and recoveries")
@@ -195,7 +195,7 @@ def main():
     options = parser.parse_args()
     if not options.seed.isdigit():
         return judge(json.loads(Path(options.seed).read_text()))
-    if options.keys and (options.play or options.first_release):
+    if options.keys and options.play:
         parser.error("firms of the first release have no --keys")
     options.play = "keys" if options.keys else options.play
     if "VEILPAY_BIN" not in os.environ:

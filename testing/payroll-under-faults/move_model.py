@@ -24,8 +24,9 @@ class LeavingBooks(Books):
 
     def forbids(self, errand: Json) -> str | None:
         verb, args = errand["verb"], errand["args"]
-        if verb == "salary" and not self.covers(args["cents"], self.limits.get(args["worker"], 0)):
-            return "the limit that the move keeps would be above the net salary"
+        if verb == "pay" and args["run"] not in self.runs and not errand.get("is_as_released"):
+            if not any(self.workers[it].is_employed and self.workers[it].drawn for it in args["bonuses"]):
+                return "the run would repay no advance"
         if verb != "move":
             return super().forbids(errand)
         if any(it.is_unfinished() for it in self.runs.values()):

@@ -1,5 +1,6 @@
 """A firm of the first release that moves while its workers borrow, keeps books for a while, and then gets a token."""
 
+import random
 import threading
 from collections.abc import Iterable, Iterator
 from typing import Any
@@ -20,13 +21,31 @@ class MovingFirm(TokenFirm):
         self.is_new, self.has_token = False, threading.Event()
         self.old_runs = range(0)
 
-    def founding(self) -> Json:
-        return {**PeriodFirm.founding(self), "first-release": True}
+    def as_released(self, verb: str, **args: Any) -> Json | None:
+        return self.office.as_released(self, self.employer, verb, **args)
+
+    def prepare(self) -> None:
+        """The first release's program leaves a paid run and a debt, and in every other firm a run that is half paid."""
+        self.address = self.founded_as = (self.as_released("create", **PeriodFirm.founding(self)) or {})["payroll"]
+        self.deposits = [{"cents": self.choices.randint(1, self.largest_deposit), "reference": "the first", "restart": False}]
+        self.terms = self.new_terms(self.workers[1:])
+        assert self.as_released("fund", **self.deposits[0]) and self.as_released("hire", terms=self.terms)
+        assert self.as_released("pay", **self.new_old_run())
+        assert self.office.as_released(self, self.workers[1], "advance", cents=1_000, reference="before")
+        if self.index % 2:
+            self.as_released("pay", **self.new_old_run(), only=3)
+
+    def for_worker(self, dice: random.Random, worker: str, verb: str, **args: Any) -> Json | None:
+        if verb == "advance" and not self.is_new:
+            return self.office.as_released(self, worker, verb, **args)
+        return super().for_worker(dice, worker, verb, **args)
 
     def begin(self) -> None:
         """Each firm takes one detour, since all of them would outlast the faults."""
-        super().begin()
-        self.pay_in_old_firm()
+        self.is_open.set()
+        if self.index % 2:
+            self.do("move", **{"paid-until": day_of(self.run)})
+            self.pay(self.files[self.run]) if self.index % 4 == 1 else self.do("abandon", run=self.run)
         if self.index % 4 == 0:
             self.dismiss()
         self.move()
@@ -37,26 +56,31 @@ class MovingFirm(TokenFirm):
             self.pay_all()
         self.adopt_token()
 
-    def pay_in_old_firm(self) -> None:
+    def new_old_run(self) -> Json:
         self.new_run([])
-        file = self.files[self.run] = self.new_file(self.terms, is_itemised=False)
-        self.pay(file, again=True)
+        self.files[self.run] = self.new_file(self.terms, is_itemised=False)
+        return {"run": self.run, "bonuses": self.files[self.run], **self.periods[self.run]}
+
+    def repay_advances(self) -> None:
+        if not self.do("pay", **self.new_old_run()):
+            del self.files[self.run]
+            self.run -= 1
 
     def move(self) -> None:
         self.do("move", **{"paid-until": day_of(self.run - 1)})
         while not (moved := self.do("move", **{"paid-until": day_of(self.run)})):
             if self.office.closed.is_set():
                 return
-            # The new firm has a copy of the older salary by now.
-            self.do("salary", worker=self.an_active_one(), cents=self.choices.randint(900_001, 950_000))
-            self.pay_in_old_firm()
-        self.moved_from, self.old_runs = self.address, range(1, self.run + 1)
+            # The new firm has a copy of the older salary by now. The stand-in proves no cover, so this worker draws nothing.
+            self.as_released("salary", worker=self.choices.choice(self.workers[ACTIVE:]), cents=self.choices.randint(900_001, 950_000))
+            self.repay_advances()
+        self.old_runs = range(1, self.run + 1)
         self.address, self.is_new = moved["payroll"], True
         self.do("staff")
         self.do("treasury")
         self.pay(self.files[self.run])
         day = day_of(self.run + 1)
-        self.do("pay", at=self.moved_from, run=self.run + 1, bonuses=self.files[self.run], period=f"{day}..{day}", again=True)
+        self.do("pay", at=self.founded_as, run=self.run + 1, bonuses=self.files[self.run], period=f"{day}..{day}")
 
     def adopt_token(self) -> None:
         """As the guide says for a firm whose workers always draw first."""
@@ -78,8 +102,8 @@ class MovingFirm(TokenFirm):
         super().spend(who)
 
     def final_events(self, url: str, last: int) -> list[Json]:
-        old = [{**it, "is_old": True} for it in ledger.final_events(url, self.moved_from or self.address, last)]
-        new = super().final_events(url, last) if self.moved_from else []
+        old = [{**it, "is_old": True} for it in ledger.final_events(url, self.founded_as, last)]
+        new = super().final_events(url, last) if self.is_new else []
         for event in new[: next((index for index, it in enumerate(new) if it["kind"] == "Moved"), 0)]:
             if event["kind"] in COPIES:
                 event.update({"kind": "Copied", "as": event["kind"]})
@@ -87,7 +111,7 @@ class MovingFirm(TokenFirm):
 
     def read_the_books(self, runs: Iterable[int]) -> Iterator[Any]:
         yield from super().read_the_books(runs)
-        yield from ((self.choices, self, self.employer, "totals", {"run": it, "at": self.moved_from}) for it in self.old_runs)
+        yield from ((self.choices, self, self.employer, "totals", {"run": it, "at": self.founded_as}) for it in self.old_runs)
         yield self.choices, self, self.employer, "staff", {}
         yield self.choices, self, self.employer, "statements", {"year": 2027}
         yield from ((self.choices, self, it, "sums", {"year": 2027}) for it in self.workers)

@@ -17,7 +17,6 @@ def day_of(run: int) -> str:
 
 
 class PeriodFirm(Firm):
-    is_new = True
     largest_deposit = 10**9
 
     def __init__(self, office: Any, index: int) -> None:
@@ -86,9 +85,12 @@ class PeriodFirm(Firm):
         paid = self.an_active_one()
         self.do("reverse", worker=paid, run=self.run, payment=2 if was_reversed and paid == worker else None)
 
-    def hire(self, workers: list[str], **args: Any) -> None:
+    def new_terms(self, workers: list[str]) -> dict[str, list[int]]:
         salaries = {it: self.choices.randint(150_000, 900_000) for it in workers}
-        terms = {it: [salary, self.choices.randint(salary // 8, salary // 2)] for it, salary in salaries.items()}
+        return {it: [salary, self.choices.randint(salary // 8, salary // 2)] for it, salary in salaries.items()}
+
+    def hire(self, workers: list[str], **args: Any) -> None:
+        terms = self.new_terms(workers)
         if self.do("hire", terms=terms, **args):
             self.terms.update(terms)
             self.dismissed -= set(terms)
