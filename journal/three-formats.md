@@ -53,9 +53,22 @@ It departs from that prototype in four ways. None was measured.
 | A leaf hashes a tag, the row, the account and a note. | It was the row and the address, unhashed. | The note is room for a bureau's sealed lines, and the tag keeps a branch from passing as a leaf. |
 | The header has a public label. | | Room for the pay date and period, so a reader gets them with its grant, and proved. |
 
-A vote for a row names the id and the row with a width of zero, so it fits today's `Vote` and is never a value's handle. It covers all that anybody may read of the row.
+A vote for a row names the id and the row with a width of zero, so it fits today's `Vote` and is never a value's handle. It covers all of the row that is kept, or that anybody may read.
 
 Since the id holds the rule, a value's checkpoint also proves its grant. So an old value needs no call to the ledger, but for the account.
+
+## What a review changed
+
+An independent review of `afcf1726` found no byte on which the languages disagreed, and six faults of design.
+
+| Found | Now |
+|---|---|
+| In its 40 blocks, an ousted key could read the secret that was renewed to shut it out. | A replaced entry reads only what was granted before it was replaced. |
+| A step that is only a later table's operand had no vote. | The header has a mask of kept steps, which a row's vote covers. |
+| A table has one reader for ever, but a firm changes hands. | That reader is the firm's own account. |
+| A test for zero must be blinded, or it publishes the value. | Open |
+| A permit can be signed today for any later hour. | Open. Naming a recent block would stop that, at the price of a round trip before the wallet's prompt. |
+| A spare guards against loss and not theft, and a restore can wake one that was removed. | Open. A spare that slept after a restore could never be named again by somebody whose key is lost. |
 
 ## Left to those who build on it
 

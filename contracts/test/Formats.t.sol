@@ -48,9 +48,10 @@ contract FormatsTest {
             (address key, address app) = (_address("reads", i, "key"), _address("reads", i, "app"));
             bool isReplaced = vm.keyExistsJson(json, _at("reads", i, "at.replacedIn"));
             uint256 replacedIn = isReplaced ? _number("reads", i, "at.replacedIn") : 0;
-            vm.assertEq(this.letsRead(entry, replacedIn, key, app), _isAllowed(i));
+            uint256 grantedIn = _number("reads", i, "at.grantedIn");
+            vm.assertEq(this.letsRead(entry, replacedIn, grantedIn, key, app), _isAllowed(i));
         }
-        vm.assertEq(i, 14);
+        vm.assertEq(i, 15);
     }
 
     function test_aTablesHandlesFollowFromItsHeaderAndRows() public {
@@ -87,12 +88,14 @@ contract FormatsTest {
     }
 
     /// @dev A call of its own, since the compiler takes the block to be the same within one.
-    function letsRead(Entry memory entry, uint256 replacedIn, address key, address app)
-        external
-        view
-        returns (bool)
-    {
-        return Entries.letsRead(entry, replacedIn, key, app);
+    function letsRead(
+        Entry memory entry,
+        uint256 replacedIn,
+        uint256 grantedIn,
+        address key,
+        address app
+    ) external view returns (bool) {
+        return Entries.letsRead(entry, replacedIn, grantedIn, key, app);
     }
 
     function _table() private returns (TableRules rules, Header memory header) {
@@ -107,6 +110,7 @@ contract FormatsTest {
         header.rows = uint8(vm.parseJsonUint(json, ".header.rows"));
         header.rowSteps = uint8(vm.parseJsonUint(json, ".header.rowSteps"));
         header.shapes = vm.parseJsonBytes(json, ".header.shapes");
+        header.kept = vm.parseJsonUint(json, ".header.kept");
         header.rowGrants = vm.parseJsonUint(json, ".header.rowGrants");
         header.reader = vm.parseJsonAddress(json, ".header.reader");
         header.readerGrants = vm.parseJsonUint(json, ".header.readerGrants");

@@ -37,7 +37,7 @@ function matchVectors(name: string, vectors: object) {
 }
 
 test('entries and permits are those of the vectors', async () => {
-  const now = { block: 1000, time: 1_800_000_000, restoreMark: 7 }
+  const now = { block: 1000, grantedIn: 900, time: 1_800_000_000, restoreMark: 7 }
   const reader = (name: string, more = {}) => ({
     key: who(name),
     app: who(''),
@@ -87,7 +87,8 @@ test('entries and permits are those of the vectors', async () => {
     read(false, 'expired', 'accountant', 'other firm', { time: now.time + 1 }),
     read(true, '39 blocks after the entry was replaced', 'phone', 'firm', { replacedIn: 961 }),
     read(false, '40 blocks after that', 'phone', 'firm', { replacedIn: 960 }),
-    read(false, 'its controller too', 'controller', 'firm', { replacedIn: 960 }),
+    read(false, 'granted since', 'controller', 'firm', { replacedIn: 961, grantedIn: 961 }),
+    read(false, 'its controller, 40 blocks after', 'controller', 'firm', { replacedIn: 960 }),
   ]
 
   const [account, committees] = [who('account'), who('committees')]
@@ -182,6 +183,7 @@ test("a table's handles, grants and votes are those of the vectors", async () =>
     rows: 5,
     rowSteps: 4,
     shapes: concat(shapes.map((shape) => shapeOf(shape))),
+    kept: toHex(0b000100),
     rowGrants: toHex(0b011010),
     reader: who('employer'),
     readerGrants: toHex(0b010011),
@@ -190,7 +192,7 @@ test("a table's handles, grants and votes are those of the vectors", async () =>
   const executor = who('executor')
   const { app, content, label, rowsRoot, rowGrants, reader, readerGrants, zeroTests } = header
   const words = [toHex(chainId), executor, app, content, label, rowsRoot, byte(5), byte(4)]
-  words.push(keccak256(header.shapes), rowGrants, reader, readerGrants, zeroTests)
+  words.push(keccak256(header.shapes), header.kept, rowGrants, reader, readerGrants, zeroTests)
   const id = slice(keccak256(concat(words.map((it) => pad(it)))), 0, 23)
   const handle = (row: number, step: number, shape = shapes[step] ?? shapes[0]) =>
     concat([id, byte(row), byte(step), shapeOf(shape, 0x80)])
@@ -214,7 +216,7 @@ test("a table's handles, grants and votes are those of the vectors", async () =>
     ...names.map((name, row) => read(true, 'its own row', name, handle(row, 1), row)),
     read(true, 'a step that only the row is granted', 'bo', handle(1, 3), 1),
     read(false, "a step that only the table's reader is granted", 'bo', handle(1, 0), 1),
-    read(false, 'a step that nobody is granted', 'bo', handle(1, 2), 1),
+    read(false, 'a step that is only kept', 'bo', handle(1, 2), 1),
     read(false, "another's row, with its own proof", 'bo', handle(0, 1), 1),
     read(false, "another's row, with that one's proof", 'bo', handle(0, 1), 0),
     read(false, 'its second row, with the proof of its first', 'ann', handle(3, 1), 0),
@@ -242,7 +244,7 @@ test("a table's handles, grants and votes are those of the vectors", async () =>
       digest: sha256(concat([toHex('veilpay/row/v1'), name, ...digests])),
     }
   }
-  const votes = [vote(2, [0, 1, 3]), vote(255, [4, 5])]
+  const votes = [vote(2, [0, 1, 2, 3]), vote(255, [4, 5])]
   await matchVectors('tables', {
     chainId,
     executor,

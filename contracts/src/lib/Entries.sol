@@ -20,7 +20,8 @@ struct Reader {
 
 /// @title What follows from an account's entry
 library Entries {
-    /// @notice An entry allows reads until this many blocks after the one that replaced it.
+    /// @notice An entry allows reads until this many blocks after the one that replaced it,
+    /// and only of what was granted before that one.
     uint256 internal constant REMOVAL_BLOCKS = 40;
 
     /// @notice All that a key node keeps of an entry.
@@ -30,12 +31,15 @@ library Entries {
 
     /// @notice Whether `key` may now read what `app` has granted to the account.
     /// @param replacedIn The block that last replaced the entry, or zero if it is the present one.
-    function letsRead(Entry memory entry, uint256 replacedIn, address key, address app)
-        internal
-        view
-        returns (bool)
-    {
-        bool hasEnded = replacedIn != 0 && block.number >= replacedIn + REMOVAL_BLOCKS;
+    function letsRead(
+        Entry memory entry,
+        uint256 replacedIn,
+        uint256 grantedIn,
+        address key,
+        address app
+    ) internal view returns (bool) {
+        bool hasEnded = replacedIn != 0
+            && (grantedIn >= replacedIn || block.number >= replacedIn + REMOVAL_BLOCKS);
         if (hasEnded || key == address(0)) return false;
         for (uint256 i; i < entry.readers.length; ++i) {
             if (entry.readers[i].key == key && _reads(entry.readers[i], app)) return true;

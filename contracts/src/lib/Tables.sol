@@ -11,6 +11,7 @@ struct Header {
     uint8 rows;
     uint8 rowSteps;
     bytes shapes;
+    uint256 kept;
     uint256 rowGrants;
     address reader;
     uint256 readerGrants;
@@ -34,7 +35,7 @@ library Tables {
     function id(Header memory it) internal view returns (bytes23) {
         bytes memory origin =
             abi.encode(block.chainid, address(this), it.app, it.content, it.label, it.rowsRoot);
-        bytes memory sizes = abi.encode(it.rows, it.rowSteps, keccak256(it.shapes));
+        bytes memory sizes = abi.encode(it.rows, it.rowSteps, keccak256(it.shapes), it.kept);
         bytes memory rule = abi.encode(it.rowGrants, it.reader, it.readerGrants, it.zeroTests);
         return bytes23(keccak256(bytes.concat(origin, sizes, rule)));
     }

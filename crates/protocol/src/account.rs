@@ -14,7 +14,7 @@ use crate::bounded::at_most;
 /// The most readers in an entry.
 pub const MAX_READERS: usize = 16;
 /// An entry allows reads until this many blocks after the one that replaced it. So a key's removal takes effect then,
-/// and key nodes that are a little apart give one answer.
+/// and key nodes that are a little apart give one answer. It never allows what was granted from that block on.
 pub const REMOVAL_BLOCKS: u64 = 40;
 
 /// What the ledger holds about one account.
@@ -51,6 +51,8 @@ pub struct Moment {
     pub block: u64,
     /// The block, no later than that, which last replaced the entry. `None` if it is the account's present one.
     pub replaced_in: Option<u64>,
+    /// The block of the grant that the read rests on.
+    pub granted_in: u64,
     /// Unix seconds. A key node takes the later of its clock and that block's time.
     pub time: u64,
     /// The ledger's restore mark at that block.
@@ -72,7 +74,9 @@ impl Entry {
     /// Whether `key` may read what `app` has granted to the account.
     pub fn lets_read(&self, key: Address, app: Address, at: Moment) -> bool {
         !key.is_zero()
-            && at.replaced_in.is_none_or(|block| at.block < block.saturating_add(REMOVAL_BLOCKS))
+            && at
+                .replaced_in
+                .is_none_or(|block| at.granted_in < block && at.block < block.saturating_add(REMOVAL_BLOCKS))
             && (key == self.controller || self.readers.iter().any(|it| it.key == key && it.reads(app, at)))
     }
 }

@@ -44,9 +44,11 @@ pub struct Header {
     pub row_steps: u8,
     /// For each step, its width and then its bound in six bytes. All rows share them.
     pub shapes: Bytes,
+    /// What the app may use in later tables, or grant later.
+    pub kept: U256,
     /// What each row's account may read of that row, for ever.
     pub row_grants: U256,
-    /// An account, such as the employer's.
+    /// An account. A firm names its own, whose readers are its officers' keys, so that a handover grants nothing anew.
     pub reader: Address,
     /// What that account may read of every row and of the footer, for ever.
     pub reader_grants: U256,
@@ -89,7 +91,8 @@ impl Table {
         let (rows, row_steps) = (u16::from(header.rows), u16::from(header.row_steps));
         let fields = (
             (chain_id, executor, app, content, label, rows_root),
-            (rows, row_steps, keccak256(&header.shapes), row_grants, reader, reader_grants, zero_tests),
+            (rows, row_steps, keccak256(&header.shapes), header.kept),
+            (row_grants, reader, reader_grants, zero_tests),
         );
         Self { id: TableId::from_slice(&keccak256(fields.abi_encode())[..ID_BYTES]), header }
     }
@@ -123,9 +126,10 @@ impl Table {
                 || header.row_grants.bit(step.into()) && proof.is_some_and(owns_row))
     }
 
-    /// All of a row's handles that anybody may read or test, in the order of their steps.
+    /// All of a row's handles that are kept, or that anybody may read or test, in the order of their steps.
     pub fn list(&self, row: u8) -> impl Iterator<Item = Handle> {
-        let shown = self.header.row_grants | self.header.reader_grants | self.header.zero_tests;
+        let Header { kept, row_grants, reader_grants, zero_tests, .. } = self.header;
+        let shown = kept | row_grants | reader_grants | zero_tests;
         (0..=u8::MAX)
             .filter(move |&step| shown.bit(step.into()))
             .filter_map(move |step| self.handle(row, step))
@@ -145,9 +149,11 @@ impl Table {
     }
 }
 
-/// The root of a Merkle tree whose pairs are hashed in sorted order, and whose odd nodes move up. Zero for no rows.
-pub fn rows_root(rows: &[Row]) -> B256 {
-    levels(rows).last().and_then(|top| top.first().copied()).unwrap_or_default()
+/// The root of a Merkle tree whose pairs are hashed in sorted order, and whose odd nodes move up.
+/// `None` unless there are 1 to 255 rows.
+pub fn rows_root(rows: &[Row]) -> Option<B256> {
+    u8::try_from(rows.len()).ok()?;
+    levels(rows).last()?.first().copied()
 }
 
 /// `None` if there is no such row.

@@ -54,7 +54,8 @@ fn a_tables_handles_follow_from_its_header_and_rows() {
     let (file, table) = table();
     let rows: Vec<Row> = get(&file, "rows");
     assert_eq!(table.id(), get::<TableId>(&file, "id"));
-    assert_eq!(rows_root(&rows), get::<Header>(&file, "header").rows_root);
+    assert_eq!(rows_root(&rows), Some(get::<Header>(&file, "header").rows_root));
+    assert_eq!([0, 256].map(|count| rows_root(&vec![rows[0].clone(); count])), [None; 2]);
     let proofs: Vec<_> = (0..=u8::MAX).filter_map(|row| prove_row(&rows, row)).collect();
     assert_eq!(proofs, get::<Vec<RowProof>>(&file, "proofs"));
     for it in get::<Vec<Value>>(&file, "handles") {
