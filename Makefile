@@ -70,11 +70,13 @@ payroll-under-faults: programs tools
 		VEILPAY_BIN=$(CURDIR)/bin/veilpay testing/payroll-under-faults/main.py $$seed $$run || failed=1; done; done; exit $$failed
 
 # Takes from the ledger's disks whatever was not synced, with one node and with three, and during snapshots and backups.
-# Then reads what is final at replicas and mirrors while they fail. FLAGS="--seed 7" gives other choices.
+# Then reads what is final at replicas and mirrors while they fail, and plays old ledgers against the witnesses.
+# FLAGS="--seed 7" gives other choices.
 powercut: programs
 	for nodes in 1 3; do VEILPAY_BIN=$(CURDIR)/bin/veilpay testing/powercut/powercut.py power --nodes $$nodes $(FLAGS) || exit 1; done
 	for play in snapshot backup; do VEILPAY_BIN=$(CURDIR)/bin/veilpay testing/powercut/powercut.py $$play --noise 20000 --reorganize $(FLAGS) || exit 1; done
 	VEILPAY_BIN=$(CURDIR)/bin/veilpay testing/powercut/final_reads.py $(FLAGS)
+	for nodes in 1 3; do VEILPAY_BIN=$(CURDIR)/bin/veilpay testing/powercut/old_ledgers.py --nodes $$nodes $(FLAGS) || exit 1; done
 
 # Feeds our decoders for FUZZ_S seconds, guided by coverage. It needs a C++ compiler.
 FUZZ_S ?= 300

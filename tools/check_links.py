@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-MANUAL = ["*.md", "docs/**/*.md", "sdk/README.md", "scenarios/README.md", "testing/*/README.md", "journal/README.md"]
+MANUAL = ["*.md", "docs/**/*.md", "sdk/README.md", "scenarios/README.md", "testing/*.md", "testing/*/README.md", "journal/README.md"]
 
 
 def anchors(page: Path) -> set[str]:

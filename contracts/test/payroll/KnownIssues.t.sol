@@ -6,7 +6,7 @@ import {vm} from "../support/Test.sol";
 import {BackedOffice} from "./BackedOffice.sol";
 
 contract FirmKnownIssuesTest is BackedOffice, KnownIssues {
-    // Known issue: approval-outlives-its-command
+    // A limit: see docs/limits.md.
     function test_expectedToFail_aStrangerCannotSendTheStepOfACommandThatWasKilled() public {
         bytes memory step = _approved(_dismissal(ANN));
         vm.warp(block.timestamp + 59 minutes);
@@ -14,12 +14,12 @@ contract FirmKnownIssuesTest is BackedOffice, KnownIssues {
         _expectToFail(!_try(step));
     }
 
-    // Known issue: strangers-firm
+    // A limit: see docs/limits.md.
     function test_expectedToFail_aFirmCannotHireSomebodyWhoHasNeverHeardOfIt() public {
         _expectToFail(!_try(_approved(_hiring(OUTSIDER, SALARY, 0))));
     }
 
-    // Known issue: payroll-bug-is-a-token-bug. No such flaw is known, so the test calls as the firm.
+    // A limit: see docs/limits.md. No such flaw is known, so the test calls as the firm.
     function test_expectedToFail_aFirmsCodeCannotMoveTheTokensOfSomebodyWhoNeverDealtWithIt()
         public
     {

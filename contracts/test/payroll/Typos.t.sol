@@ -67,7 +67,7 @@ contract FirmTyposTest is BackedOffice {
     {
         uint160 typed = uint160(key);
         for (uint256 wrong = 1; wrong <= 3; ++wrong) {
-            typed ^= uint160(change % 15 + 1) << 4 * ((first + 13 * wrong) % 40);
+            typed ^= uint160(uint256(change % 15 + 1) << 4 * ((first + 13 * wrong) % 40));
             vm.assertTrue(Typos.means(address(typed), key) == (wrong <= 2 && typed != 0));
         }
     }
