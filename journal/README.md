@@ -93,7 +93,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`failover-behind-proxy`](bugs/failover-behind-proxy.md) | A dead replica behind a proxy is never left. | C8 | Fixed |
 | [`shut-port`](bugs/shut-port.md) | A leader that nobody can reach stays leader. | B10, L4 | Fixed |
 | [`mute-leader-stays`](bugs/mute-leader-stays.md) | A leader whose replies are lost or late stays leader. | B10, B13, L4 | Fixed |
-| [`ledger-clock-jump`](bugs/ledger-clock-jump.md) | Two seconds of a wrong clock on the ledger stop every read. | B13 | Partly fixed |
+| [`ledger-clock-jump`](bugs/ledger-clock-jump.md) | Two seconds of a wrong clock on the ledger stop every read. | B13 | Fixed |
 | [`stale-read-at-a-follower`](bugs/stale-read-at-a-follower.md) | A figure was read as of an earlier final block. | B13, L14 | Fixed |
 | [`sdk-backlog-slows-itself`](bugs/sdk-backlog-slows-itself.md) | A backlog of reads in the SDK grew until they timed out. | | Fixed |
 | [`rotten-leader`](bugs/rotten-leader.md) | One bad bit at the leader keeps a new replica out for ever, in silence. | L3 | Fixed |
@@ -359,7 +359,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`notes-and-exports`](bugs/notes-and-exports.md) | Notes are dropped, and an exported name comes back changed. | N28 | Fixed |
 | [`off-cycle-bonus-unchecked`](bugs/off-cycle-bonus-unchecked.md) | A huge off-cycle bonus gets no Check. |  | Fixed |
 | [`off-cycle-other-period`](bugs/off-cycle-other-period.md) | a reference was taken for other days. | Y2, Y3 | Fixed |
-| [`old-folder-starts-silently`](bugs/old-folder-starts-silently.md) | a lone ledger on an old copy of its folder replaced final blocks. | L2 | Partly fixed |
+| [`old-folder-starts-silently`](bugs/old-folder-starts-silently.md) | a lone ledger on an old copy of its folder replaced final blocks. | L2 | Fixed |
 | [`old-payslip-is-not-relayed`](bugs/old-payslip-is-not-relayed.md) | earlier payslips needed gas after a recovery. | Y18 | Fixed |
 | [`old-payslip-needs-its-block`](bugs/old-payslip-needs-its-block.md) | an old net pay did not open once its block's receipts were pruned. | R12, B13 | Fixed |
 | [`old-viem-reads-latest`](bugs/old-viem-reads-latest.md) | With an older viem, the SDK reads the newest block for the final one. | N47, T4 | Fixed |
@@ -623,12 +623,12 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`heir-repeats-a-deposit-from-before-the-move`](bugs/heir-repeats-a-deposit-from-before-the-move.md) | a new employer's plain deposit counted twice. |  | Fixed |
 | [`helper-drops-a-later-keys-references`](bugs/helper-drops-a-later-keys-references.md) | past a helper, a worker could pay a reference again. | N36 | Fixed |
 | [`hung-state-dir-stops-the-ledger`](bugs/hung-state-dir-stops-the-ledger.md) | a lone ledger neither stopped nor started while its `--state-dir` hung. | D1 | Fixed |
-| [`identity-key-is-a-share`](bugs/identity-key-is-a-share.md) | a stolen identity key gives a key node's past shares. |  | Partly fixed |
+| [`identity-key-is-a-share`](bugs/identity-key-is-a-share.md) | a stolen identity key gives a key node's past shares. |  | Fixed |
 | [`idle-chain-expires-a-change`](bugs/idle-chain-expires-a-change.md) | the first change on an idle chain was refused as expired. | D11, C5 | Fixed |
 | [`instalments-go-to-a-keyless-wallet`](bugs/instalments-go-to-a-keyless-wallet.md) | a dismissal returned instalments to an address that could not spend them. | N24, N20, N29 | Fixed |
 | [`internal-error-is-taken-for-a-revert`](bugs/internal-error-is-taken-for-a-revert.md) | the SDK took an endpoint's internal error for a revert. |  | Fixed |
 | [`junk-checkpoints-go-first`](bugs/junk-checkpoints-go-first.md) | checkpoints of best-effort work were submitted ahead of a payment's. |  | Fixed |
-| [`key-node-never-ready`](bugs/key-node-never-ready.md) | a key node on anvil was not ready five minutes after its start. |  | Open |
+| [`key-node-never-ready`](bugs/key-node-never-ready.md) | a key node on anvil was not ready five minutes after its start. |  | Fixed |
 | [`late-hold-holds-nothing`](bugs/late-hold-holds-nothing.md) | `pay --hold` of payments that were due held nothing. |  | Fixed |
 | [`lost-employer-key`](bugs/lost-employer-key.md) | an officer who loses a plain key strands the firm's treasury. |  | Fixed |
 | [`lost-proof-is-not-fetched`](bugs/lost-proof-is-not-fetched.md) | a running key node did not notice that its proof of a ceremony was gone. |  | Fixed |
@@ -642,7 +642,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`new-file-pays-a-cancelled-pay`](bugs/new-file-pays-a-cancelled-pay.md) | a new proposal file paid a cancelled pay, and asked nobody. | Y6 | Fixed |
 | [`new-hire-shown-unpaid`](bugs/new-hire-shown-unpaid.md) | somebody hired after a run was called unpaid. |  | Fixed |
 | [`new-signer-draws-a-reference-twice`](bugs/new-signer-draws-a-reference-twice.md) | a wallet's next signer drew a used reference again. | Y7, C1 | Fixed |
-| [`new-signer-loses-the-employers-money`](bugs/new-signer-loses-the-employers-money.md) | a wallet employer's tokens stayed with a removed signer. | B15, N20 | Partly fixed |
+| [`new-signer-loses-the-employers-money`](bugs/new-signer-loses-the-employers-money.md) | a wallet employer's tokens stayed with a removed signer. | B15, N20 | Fixed |
 | [`new-terms-fail-an-advance`](bugs/new-terms-fail-an-advance.md) | an advance was refused when terms changed beside it. |  | Fixed |
 | [`newcomer-that-nobody-reaches`](bugs/newcomer-that-nobody-reaches.md) | a newcomer with a wrong URL got a seat. |  | Fixed |
 | [`next-pay-skips-an-advance`](bugs/next-pay-skips-an-advance.md) | a pay passed over an advance that came while it was prepared. | Y15 | Fixed |
@@ -699,7 +699,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`spare-empties-a-key-in-use`](bugs/spare-empties-a-key-in-use.md) | a spare could empty a former key that was in use again. | T2 | Fixed |
 | [`spare-loses-the-years-before-a-gap`](bugs/spare-loses-the-years-before-a-gap.md) | a spare key lacked the years before a long absence. | N19 | Fixed |
 | [`staff-export-reads-two-blocks`](bugs/staff-export-reads-two-blocks.md) | the page's export of the staff mixed two times. |  | Fixed |
-| [`stale-backends-show-the-past`](bugs/stale-backends-show-the-past.md) | an endpoint that had stopped passed for the present. |  | Partly fixed |
+| [`stale-backends-show-the-past`](bugs/stale-backends-show-the-past.md) | an endpoint that had stopped passed for the present. |  | Fixed |
 | [`status-calls-earlier-code-its-own`](bugs/status-calls-earlier-code-its-own.md) | `status` called the contracts of 0.2.0 "this release's code". |  | Fixed |
 | [`strangers-firm`](bugs/strangers-firm.md) | a stranger's firm can pose as a worker's employer. |  | Partly fixed |
 | [`text-without-a-limit`](bugs/text-without-a-limit.md) | an employer could store a note or a profile of any size. |  | Fixed |
@@ -749,7 +749,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`safe-waits-for-ever`](bugs/safe-waits-for-ever.md) | no transaction of a Safe was ever seen to land. |  | Fixed |
 | [`sdk-submits-one-of-several-reads`](bugs/sdk-submits-one-of-several-reads.md) | the SDK submitted only one of its reads at a time, and gave up on the others. |  | Fixed |
 | [`second-hold-stops-nothing`](bugs/second-hold-stops-nothing.md) | a second `--hold` said "due", and a running `pay` then paid for good. |  | Fixed |
-| [`snapshot-restores-a-dropped-block`](bugs/snapshot-restores-a-dropped-block.md) | a restore of a node's folder called a block final that was not. |  | Partly fixed |
+| [`snapshot-restores-a-dropped-block`](bugs/snapshot-restores-a-dropped-block.md) | a restore of a node's folder called a block final that was not. |  | Fixed |
 | [`stale-balance-raises-the-gas-floor`](bugs/stale-balance-raises-the-gas-floor.md) | a stale endpoint raised a gateway's floor to its whole balance. |  | Fixed |
 | [`twin-withdrawal-is-refused`](bugs/twin-withdrawal-is-refused.md) | a withdrawal was refused, and paid. |  | Fixed |
 | [`upgrade-opens-a-key-in-use`](bugs/upgrade-opens-a-key-in-use.md) | a repeated recovery took what a key had saved under 0.2.0. |  | Fixed |
@@ -766,7 +766,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`second-new-signer-loses-the-tokens`](bugs/second-new-signer-loses-the-tokens.md) | a wallet's tokens followed only one change of signer. |  | Fixed |
 | [`unknown-word-hides-a-title`](bugs/unknown-word-hides-a-title.md) | one unknown word silenced a title. |  | Fixed |
 | [`words-beside-the-table-go-unread`](bugs/words-beside-the-table-go-unread.md) | words beside a table raised no Check. |  | Fixed |
-| [`bare-wishes-are-only-quoted`](bugs/bare-wishes-are-only-quoted.md) | a note such as "Give to charity" raises no Check. |  | Partly fixed |
+| [`bare-wishes-are-only-quoted`](bugs/bare-wishes-are-only-quoted.md) | a note such as "Give to charity" raises no Check. |  | Fixed |
 | [`copied-network-vouches-for-itself`](bugs/copied-network-vouches-for-itself.md) | `up` started an old copy of a whole network at another path. |  | Fixed |
 | [`fetching-nothing-says-nothing`](bugs/fetching-nothing-says-nothing.md) | `--keys-are-lost` was silent about tokens that it could not fetch. |  | Fixed |
 | [`given-up-second-restore-runs`](bugs/given-up-second-restore-runs.md) | a restore of a restore that had been given up ran on, and confirmed payments. |  | Fixed |
@@ -789,7 +789,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`terms-refuses-leavers`](bugs/terms-refuses-leavers.md) | `terms` refused the firm's own list of staff once somebody had left. |  | Fixed |
 | [`testimony-can-be-replayed`](bugs/testimony-can-be-replayed.md) | anyone who had seen key nodes' calls could send them again. |  | Fixed |
 | [`trial-restore-halts-a-lone-ledger`](bugs/trial-restore-halts-a-lone-ledger.md) | key nodes that had tried a restore halted the live ledger for good. |  | Fixed |
-| [`two-wallets-share-one-purse`](bugs/two-wallets-share-one-purse.md) | one signer's wallets had one key for their money. |  | Partly fixed |
+| [`two-wallets-share-one-purse`](bugs/two-wallets-share-one-purse.md) | one signer's wallets had one key for their money. |  | Fixed |
 | [`upgraded-key-nodes-stay-silent`](bugs/upgraded-key-nodes-stay-silent.md) | key nodes that were upgraded before the ledger told it nothing for ten minutes. |  | Fixed |
 | [`payday-uses-up-relayed-calls`](bugs/payday-uses-up-relayed-calls.md) | a third of a firm's 500 workers could not spend their pay without gas. |  | Fixed |
 | [`slow-ledger-answers-no-read`](bugs/slow-ledger-answers-no-read.md) | key nodes behind a slow ledger were ready, and answered no read of an old value. |  | Fixed |
@@ -819,10 +819,34 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`collect-mixes-two-wallets`](bugs/collect-mixes-two-wallets.md) | two wallets of one signer still mixed new pay. |  | Fixed |
 | [`pad-scale-panics-without-a-key`](bugs/pad-scale-panics-without-a-key.md) | `up --pad-scale` panicked once an operator's key was gone. |  | Fixed |
 | [`refused-up-upgrades-the-ledger`](bugs/refused-up-upgrades-the-ledger.md) | `up` upgraded a network of 0.1.0, and then refused to start it. |  | Fixed |
-| [`second-restore-upgrades-twice`](bugs/second-restore-upgrades-twice.md) | a second upgrade from 0.1.0 made a confirmed deposit read as zero. |  | Partly fixed |
+| [`second-restore-upgrades-twice`](bugs/second-restore-upgrades-twice.md) | a second upgrade from 0.1.0 made a confirmed deposit read as zero. |  | Fixed |
 | [`signing-fails-and-it-deals`](bugs/signing-fails-and-it-deals.md) | a key node dealt although it had failed to sign the proof. |  | Fixed |
 | [`up-overlooks-a-newcomers-key`](bugs/up-overlooks-a-newcomers-key.md) | `up` exited 0 without a quorum. |  | Fixed |
-| [`value-lacks-its-block`](bugs/value-lacks-its-block.md) | a simulated operator ends with a final value that is in no final block of its store. |  | Open |
+| [`value-lacks-its-block`](bugs/value-lacks-its-block.md) | a simulated operator ends with a final value that is in no final block of its store. |  | Fixed |
+| [`address-without-a-checksum`](bugs/address-without-a-checksum.md) | Three wrong characters lost the pay, after only a Note. |  | Fixed |
+| [`approver-signs-for-other-figures`](bugs/approver-signs-for-other-figures.md) | An approver read "5 workers, $170" and signed for one worker and $5,020. |  | Fixed |
+| [`given-up-reads-count-as-unanswered`](bugs/given-up-reads-count-as-unanswered.md) | The benchmark reported violations that the network had not committed. |  | Fixed |
+| [`healthy-op-node-is-called-behind`](bugs/healthy-op-node-is-called-behind.md) | An endpoint that heard late of finality counted as unreachable. |  | Fixed |
+| [`january-pay-in-the-old-year`](bugs/january-pay-in-the-old-year.md) | Pay dated January went into the statements of the year before. |  | Fixed |
+| [`lone-payment-is-its-own-median`](bugs/lone-payment-is-its-own-median.md) | An off-cycle $150,000 to one hourly worker raised no Check. |  | Fixed |
+| [`new-wallet-is-paid-again`](bugs/new-wallet-is-paid-again.md) | A worker who was hired again at a new address was paid twice for the same days. |  | Fixed |
+| [`notices-outlive-the-truth`](bugs/notices-outlive-the-truth.md) | "Nothing was sent yet" stood beside "It is done". |  | Fixed |
+| [`page-pays-twice-after-a-reload`](bugs/page-pays-twice-after-a-reload.md) | Nothing said that a payment had gone through. |  | Fixed |
+| [`pages-leave-out-what-matters`](bugs/pages-leave-out-what-matters.md) | Questions lacked their sum or period, and refusals came late. |  | Fixed |
+| [`passkey-pay-is-stranded`](bugs/passkey-pay-is-stranded.md) | A worker whose wallet signs differently each time could never collect. |  | Fixed |
+| [`quarter-says-nobody-was-paid`](bugs/quarter-says-nobody-was-paid.md) | `totals --period 2027-Q1` said that nobody was paid. |  | Fixed |
+| [`quota-set-on-a-sponsored-firm`](bugs/quota-set-on-a-sponsored-firm.md) | `quota set` said that a firm had no quota, while it drew on its sponsor's. |  | Fixed |
+| [`raise-before-its-date`](bugs/raise-before-its-date.md) | A raise dated April was paid in March. |  | Fixed |
+| [`recovery-promises-withdrawn-money`](bugs/recovery-promises-withdrawn-money.md) | The page said that a spare gets "your money". |  | Fixed |
+| [`reference-ignores-capitals`](bugs/reference-ignores-capitals.md) | After `claim-aB3`, an equal `claim-Ab3` was called done and not paid. |  | Fixed |
+| [`review-calls-wages-bonuses`](bugs/review-calls-wages-bonuses.md) | The JSON review called all itemised pay `bonuses`. |  | Fixed |
+| [`run-totals-count-twice`](bugs/run-totals-count-twice.md) | Two runs of $2,800 in all added up to $5,600. |  | Fixed |
+| [`safe-publishes-its-reader`](bugs/safe-publishes-its-reader.md) | A Safe that signed in published the key to its firm's books and money. |  | Fixed |
+| [`slow-finality-locks-money`](bugs/slow-finality-locks-money.md) | On a slow chain, deposits went in and nothing came out. |  | Fixed |
+| [`status-counts-liars`](bugs/status-counts-liars.md) | `status` says that all is well while no payslip can open. |  | Fixed |
+| [`token-reference-is-public`](bugs/token-reference-is-public.md) | Anybody could test a guess of a token's reference. |  | Fixed |
+| [`waiting-tax-is-not-shown`](bugs/waiting-tax-is-not-shown.md) | Tax waited for up to 35 days, and the employer was not told. |  | Fixed |
+| [`year-to-date-runs-backwards`](bugs/year-to-date-runs-backwards.md) | February's year to date was above March's. |  | Fixed |
 
 ## Reads
 
@@ -871,6 +895,8 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [Work that nobody paid for](best-effort.md) | 2027-01-04 | Its window is superseded by [best-effort-window](best-effort-window.md) |
 | [A window that cannot jam, and copies of any size](best-effort-window.md) | 2027-01-04 | |
 | [Overhead, and the highest rate of one machine](overhead.md) | 2027-01-04 | |
+| [Calling the roll](calling-the-roll.md) | 2027-01-10 | |
+| [A late answer is still an answer](late-answers.md) | 2027-01-10 | |
 
 ## The ledger
 
@@ -888,6 +914,8 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [Following the ledger](following-the-ledger.md) | 2027-01-04 | |
 | [Sending transactions, and repeating commands](sending.md) | 2027-01-04 | |
 | [What a restore must void, and what it must bring back](restores.md) | 2027-01-09 | |
+| [What a ledger node can hold in memory](ledger-memory.md) | 2027-01-10 | |
+| [The bundled ledger is final only with witnesses](witnesses.md) | 2027-01-10 | |
 
 ## Contracts and cryptography
 
@@ -922,6 +950,15 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [A mistyped address belongs to the key that was meant](mistyped-addresses.md) | 2027-01-09 | |
 | [Renewing the secrets of names and notes, and sealing proposals](renewing-secrets.md) | 2027-01-09 | |
 | [Reserves under a debt](reserves-under-a-debt.md) | 2027-01-09 | |
+| [Where a wallet's reader is kept](a-reader-in-the-browser.md) | 2027-01-10 | |
+| [Keying a token's references](keying-a-tokens-references.md) | 2027-01-10 | |
+| [A firm of the first release is read, settled and moved](old-firms-only-move.md) | 2027-01-10 | |
+| [Clients write only to their own release's contracts](one-version-check.md) | 2027-01-10 | |
+| [An hour binds only strangers](slow-finality.md) | 2027-01-10 | |
+| [An account, a permit and a table's row](three-formats.md) | 2027-01-10 | |
+| [A column is read, or a clerk has said to ignore it](unread-columns.md) | 2027-01-10 | |
+| [A wallet holds its own money](wallets-hold-their-money.md) | 2027-01-10 | |
+| [What an approver sees](what-an-approver-sees.md) | 2027-01-10 | |
 
 ## Measuring
 
@@ -937,6 +974,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [Payday on many machines](many-machines.md) | 2027-01-04 | |
 | [Running 37 processes, and leaving none behind](local-network.md) | 2027-01-04 | |
 | [What the fixes cost on payday's path](what-the-fixes-cost.md) | 2027-01-09 | |
+| [Regions on one machine](regions-on-one-machine.md) | 2027-01-10 | |
 
 ## Checks and reviews
 
