@@ -131,7 +131,7 @@ def cut_off_and_restored(rig: Rig) -> None:
 
         was_final = rig.finalized
         cut_power(rig, rig.witnesses)
-        for witness, port in zip(rig.witnesses, ports):
+        for witness, port in zip(rig.witnesses, ports, strict=True):
             witness.port = port
             witness.start()
         halted = rig.wait("the old ledger to halt", lambda: next((it for it in rig.nodes if it.has_exited()), None))
