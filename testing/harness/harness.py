@@ -16,13 +16,15 @@ from typing import Any
 TARGET = Path(__file__).resolve().parents[2] / "target"
 
 
+def built(name: str) -> Path:
+    found = sorted(TARGET.glob(f"*/{name}"), key=os.path.getmtime)
+    if not found:
+        raise RuntimeError(f"{name} is not built: run `make programs`")
+    return found[-1]
+
+
 def program() -> Path:
-    if "VEILPAY_HARNESS" in os.environ:
-        return Path(os.environ["VEILPAY_HARNESS"])
-    built = sorted(TARGET.glob("*/veilpay-harness"), key=os.path.getmtime)
-    if not built:
-        raise RuntimeError("veilpay-harness is not built: run `make programs`")
-    return built[-1]
+    return Path(os.environ["VEILPAY_HARNESS"]) if "VEILPAY_HARNESS" in os.environ else built("veilpay-harness")
 
 
 class Harness:
