@@ -75,7 +75,7 @@ test.each<[string, Chain, number]>([
   ['a chain that stands still', () => ethereum(0), 4],
   ['a chain that stops later', (s) => ethereum(Math.min(s, 10 * MINUTE_S + 30)), 12],
   ['a ledger that does not answer', () => undefined, 4],
-  ['a chain that makes nothing final', (s) => ({ latest: s, finalized: 0 }), 62],
+  ['a chain that makes nothing final', (s) => ({ latest: s, finalized: 0 }), 12 * 60 + 2],
 ])('a read that is said for ever to be not final ends on %s', async (_, chain, minutes) => {
   expect(await play(chain, NEVER_S)).toEqual(['gave up', minutes])
 })
