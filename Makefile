@@ -118,11 +118,11 @@ timed-%:
 	@tools/timed.sh $(TIMES) $* $(MAKE) $(BUILT) $*
 
 # Clippy links nothing, so naming a libFuzzer that is not there spares it the C++ compiler. In a folder of its own it
-# does not wait for the build.
+# does not wait for the build, and need not optimize the macros.
 lint:
 	cargo fmt --all --check
 	CUSTOM_LIBFUZZER_PATH=target/libnone.a cargo clippy --locked --workspace --all-targets --target-dir target/lint \
-		--features veilpay-fuzz/libfuzzer -- -D warnings
+		--config 'profile.dev.package."*".opt-level=0' --features veilpay-fuzz/libfuzzer -- -D warnings
 	testing/mutants/run.sh --check
 	tools/lint-python.sh
 	tools/lint-shell.sh

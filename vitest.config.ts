@@ -9,7 +9,7 @@ export default defineConfig(({ mode }) => ({
     testTimeout: 300_000,
     hookTimeout: 300_000,
     expect: { poll: { timeout: 120_000, interval: 100 } },
-    // Most files start a network of their own, so each has about seven cores. What is measured has the machine to itself.
-    maxWorkers: mode === 'test' ? Math.ceil(availableParallelism() / 7) : 1,
+    // Most files start a network of their own, so each has three or four cores. What is measured has the machine to itself.
+    maxWorkers: mode === 'test' ? Math.ceil(availableParallelism() / 3.6) : 1,
   },
 }))

@@ -5,9 +5,12 @@ cd "$(dirname "$0")"
 ../tools/install.sh
 
 ../.tools/bin/forge fmt --check src lab mock test
+# Apart from the tests, since forge would take what it compiles here, which has no code, for their cache.
+lint() { FOUNDRY_OUT=cache/lint/out FOUNDRY_CACHE_PATH=cache/lint ../.tools/bin/forge lint --deny warnings "$@"; }
 # The older files in that list have casts or calls that are not annotated.
-find src lab mock -name '*.sol' | grep -vFf ../tools/unlinted-solidity.txt | xargs ../.tools/bin/forge lint --deny warnings
-FOUNDRY_PROFILE=tests ../.tools/bin/forge lint --deny warnings test
+mapfile -t sources < <(find src lab mock -name '*.sol' | grep -vFf ../tools/unlinted-solidity.txt)
+lint "${sources[@]}"
+FOUNDRY_PROFILE=tests lint test
 ./artifacts.sh --check
 node surface.mjs
 ../.tools/bin/forge test
