@@ -18,6 +18,7 @@ import {Reversals} from "../../src/payroll/Reversals.sol";
 import {Treasury} from "../../src/payroll/Treasury.sol";
 import {Officers, Rates} from "../../src/payroll/Types.sol";
 import {WorkerKeys} from "../../src/payroll/WorkerKeys.sol";
+import {oldFirmsCode} from "../support/FirstRelease.sol";
 import {vm} from "../support/Test.sol";
 import {Tokens} from "../support/Tokens.sol";
 import {BackedOffice} from "./BackedOffice.sol";
@@ -172,7 +173,7 @@ contract FirmFeaturesTest is BackedOffice {
     }
 
     function _foundAnew(bool isMoved) private {
-        (address old, bytes memory code) = (address(0), _artifact("Payroll"));
+        (address old, bytes memory code) = (address(0), oldFirmsCode());
         if (isMoved) {
             vm.prank(BOSS);
             old = appRegistry.create(code, abi.encode(decryption, Rates(0, 0, 0, 0), 2027), 0);
