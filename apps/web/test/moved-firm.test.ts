@@ -60,7 +60,7 @@ test('a move on the page carries a deficit, and a deposit from before it is not 
   await before('fund 10000 --reference first')
   await before('hire staff.csv')
   await before('pay pay.csv --run 1 --period 2027-12')
-  await run('payroll year 2028')
+  await run('payroll year 2028 --yes')
   await before(`rates ${rates.replace('retirement 5', 'retirement 6')}`)
   await before('pay pay.csv --run 2 --period 2028-01')
 

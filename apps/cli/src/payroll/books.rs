@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde_json::json;
 use veilpay_payroll::{Error as HostError, Micros, Native};
 use veilpay_payroll_client::{
-    Employer, Firm, Lack, Lines, PayPeriod, StaffMember, Totals as Books, YearLine, abi::Run,
+    Employer, Firm, Lack, Lines, PayPeriod, StaffMember, Totals as Books, abi::Run,
 };
 use veilpay_protocol::Address;
 
@@ -16,9 +16,11 @@ use super::{
     office::Office,
     outsiders::{advise_if_denied, is_denial},
     party::AtFirm,
-    periods::{Found, Selection, label},
+    periods::{Found, label},
+    selection::Selection,
     statements::{Totals, shown},
     table::{Table, plain},
+    years::show_years,
 };
 use crate::output::Output;
 
@@ -170,25 +172,4 @@ impl Office<'_> {
         self.warn_of_due_pay(year).await?;
         show_years(years, self.output)
     }
-}
-
-pub fn show_years(years: Vec<YearLine>, output: Output) -> Result<()> {
-    if years.iter().any(|it| it.lacks == Some(Lack::Savings)) {
-        output.warn(
-            "the old firm changed its retirement rate between bonuses, so some rows have only their gross and taxes. To \
-             fill them, give that year's pay files with --old-file, with the key that paid them and a ledger that has their blocks",
-        );
-    }
-    let mut table = Table::of_workers(shown(Lines::default()).map(|(name, _)| name));
-    for it in years {
-        let known = match it.lacks {
-            None => usize::MAX,
-            Some(Lack::Savings) => 4,
-            Some(Lack::Everything) => 0,
-        };
-        let cells =
-            shown(it.lines).enumerate().map(|(index, (_, amount))| json!((index < known).then_some(amount)));
-        table.push(&it.name, it.worker, cells);
-    }
-    output.figures(&table)
 }

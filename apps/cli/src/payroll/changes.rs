@@ -42,7 +42,13 @@ impl Office<'_> {
         self.change(&Job::call(Contract::setSponsorCall { sponsor }), done).await
     }
 
-    pub async fn start_year(&self, next: u16) -> Result<()> {
+    pub async fn start_year(&self, next: u16, yes: bool) -> Result<()> {
+        if !yes
+            && !self.is_approver()
+            && let Some(doubt) = self.firm().doubt_about_year(next).await?
+        {
+            return Err(Exit::BadInput.because(format!("nothing was sent: {doubt}. If that is meant, give --yes")));
+        }
         self.change(&Job::call(Contract::startYearCall { next }), format!("The year is now {next}.")).await
     }
 }

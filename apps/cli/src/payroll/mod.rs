@@ -18,11 +18,13 @@ mod periods;
 pub mod results;
 mod review;
 mod revoke;
+mod selection;
 mod staffing;
 pub mod statements;
 mod table;
 pub mod wallets;
 pub mod worker;
+mod years;
 
 use anyhow::Result;
 use veilpay_payroll::Native;
@@ -132,7 +134,7 @@ async fn change_at(office: &Office<'_>, change: &Change) -> Result<()> {
         Change::Dismiss { worker, .. } => office.dismiss(*worker).await,
         Change::CloseDebt { worker, .. } => office.close_debt(*worker).await,
         Change::Rates { rates, .. } => office.set_rates(rates.check()?).await,
-        Change::Year { year, .. } => office.start_year(*year).await,
+        Change::Year { year, yes, .. } => office.start_year(*year, *yes).await,
         Change::GrantAuditor { auditor, which, .. } => office.grant_auditor(*auditor, which).await,
         Change::GrantTax { authority, file, year, .. } => {
             office.grant_taxes(*authority, file, year.year).await

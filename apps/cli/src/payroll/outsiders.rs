@@ -13,7 +13,8 @@ use super::{
     first_release::earlier,
     office::Office,
     party::AtFirm,
-    periods::{Found, Selection, label},
+    periods::{Found, label},
+    selection::Selection,
     results::Done,
     revoke::nothing_revoked,
 };

@@ -14,7 +14,7 @@ use super::{
     command::QuotaArg,
     file::FileArgs,
     office::Office,
-    periods::Selection,
+    selection::Selection,
     results::{Counted, Done},
     review::ReviewArgs,
 };

@@ -1,42 +1,14 @@
-//! Which payday a command means.
+//! Finding the payday that a command means.
 
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use clap::Args;
-use veilpay_payroll::{Native, Period, PeriodName};
+use veilpay_payroll::{Native, Period};
 use veilpay_payroll_client::{Firm, PayPeriod, PaymentId, abi::Run};
 use veilpay_protocol::Address;
 
-use super::{failures::needs_move, first_release::earlier, party::Party};
+use super::{first_release::earlier, party::Party, selection::{OffCycleArg, Selection}};
 use crate::exit::Exit;
-
-#[derive(Args)]
-pub struct OffCycleArg {
-    /// The reference of pay beside the ordinary, such as spot-bonus-7. It is public, includes no salary, and reaches
-    /// each worker once
-    #[arg(long, value_name = "REFERENCE", value_parser = reference)]
-    pub off_cycle: Option<String>,
-}
-
-/// It is kept as it was typed, since the ledger's name for it has no capitals.
-fn reference(text: &str) -> Result<String, &'static str> {
-    text.parse::<PeriodName>().map(|_| text.into())
-}
-
-/// A payday that has begun.
-#[derive(Args)]
-pub struct Selection {
-    /// The days that it paid for, such as 2027-01 [default: the latest]
-    #[arg(long, value_name = "DATES", conflicts_with = "run")]
-    period: Option<Period>,
-    /// Its reference, if it was off-cycle
-    #[arg(long, value_name = "REFERENCE", conflicts_with = "run")]
-    off_cycle: Option<PeriodName>,
-    /// Its number
-    #[arg(long)]
-    pub run: Option<u32>,
-}
 
 /// Where a payday is. A firm that has moved has some in its old contract.
 pub enum Found {
@@ -101,18 +73,6 @@ impl Runs {
 }
 
 impl Selection {
-    pub fn is_empty(&self) -> bool {
-        self.period.is_none() && self.off_cycle.is_none() && self.run.is_none()
-    }
-
-    pub fn ordinary_days(&self) -> Option<Period> {
-        self.period.filter(|_| self.off_cycle.is_none())
-    }
-
-    pub fn of_first_release(&self) -> Result<Option<u32>> {
-        if self.period.is_some() || self.off_cycle.is_some() { Err(needs_move()) } else { Ok(self.run) }
-    }
-
     /// With a worker, only those runs from before a move count that paid it.
     pub async fn find(&self, firm: &Firm<Native>, party: &Party, worker: Option<Address>) -> Result<Found> {
         let runs = firm.runs().await?;

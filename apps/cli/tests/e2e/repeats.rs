@@ -129,7 +129,7 @@ async fn a_repeated_command_says_that_it_is_done_and_changes_nothing() {
     office.run("boss", "payroll fund 5000 --restart").await.failed(3, "took effect in block");
     office.run("boss", "payroll pay staff.csv --run 2 --period 2027-02").await.succeeded();
     assert_eq!(office.run("boss", "payroll totals").await.json()["treasury"], "3000.00");
-    for change in [format!("payroll dismiss {ann}"), "payroll year 2028".into()] {
+    for change in [format!("payroll dismiss {ann}"), "payroll year 2028 --yes".into()] {
         office.run("boss", &change).await.succeeded();
         office.run("boss", &change).await.succeeded();
     }

@@ -4,7 +4,7 @@ use veilpay_protocol::Address;
 use super::options::{RateArgs, SampleArg, TermArgs, YearArg};
 use crate::{
     money_arg::{checksummed, recipient},
-    payroll::{file::FileArgs, party::AtFirm, periods::Selection},
+    payroll::{file::FileArgs, party::AtFirm, selection::Selection},
 };
 
 /// Commands that make one change and have nothing to show but that it is final.
@@ -55,6 +55,11 @@ pub enum Change {
     Year {
         /// The one after the current one
         year: u16,
+        // Off by default. Gain: a firm that has made its last payment can go on at once. Why off: a year cannot be taken
+        // back. Turn on: if no more pay is to count in the old year. See journal/bugs/pages-leave-out-what-matters.md.
+        /// Do it although the old year's December has not begun
+        #[arg(long, short)]
+        yes: bool,
         #[command(flatten)]
         at: AtFirm,
     },

@@ -13,7 +13,7 @@ pub use self::{change::Change, new::NewCommand, options::*};
 use super::{
     file::FileArgs,
     party::{AtFirm, Party, ReferenceArg},
-    periods::{OffCycleArg, Selection},
+    selection::{OffCycleArg, Selection},
     review::ReviewArgs,
 };
 

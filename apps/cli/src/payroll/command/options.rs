@@ -6,7 +6,7 @@ use veilpay_payroll::{Cents, Rate};
 use veilpay_payroll_client::abi::Rates;
 use veilpay_protocol::Address;
 
-use crate::{exit::Exit, money_arg::payee, payroll::party::AtFirm};
+use crate::{money_arg::payee, payroll::party::AtFirm};
 
 const PAYEES: &str = "Who gets what a firm with a token withholds. At first it is the employer";
 
@@ -117,11 +117,6 @@ pub struct RateArgs {
 
 impl RateArgs {
     pub fn check(&self) -> Result<Rates> {
-        let [federal, state, social, retirement] =
-            [self.federal, self.state, self.social, self.retirement].map(|rate| rate.0);
-        if federal + state + social + retirement > Rate::WHOLE.0 {
-            return Err(Exit::BadInput.because("the rates add up to more than 100%"));
-        }
-        Ok(Rates { federal, state, social, retirement })
+        Ok(Rates::of([self.federal, self.state, self.social, self.retirement])?)
     }
 }

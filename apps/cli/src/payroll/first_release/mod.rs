@@ -18,7 +18,7 @@ use veilpay_payroll_client::OldFirm;
 use veilpay_protocol::{Address, Identity};
 
 use super::{
-    books::show_years,
+    years::show_years,
     command::{Change, Command, NewCommand, YearArg},
     failures::needs_move,
     party::{AtFirm, Party},

@@ -45,6 +45,9 @@ async fn no_slip_pays_a_wrong_amount_or_is_called_done() {
     desk.boss(&format!("limit {bob} 1801")).await.failed(3, "leaves only");
     desk.boss("rates --federal 81 --state 0 --social 0 --retirement 0").await.failed(3, "lower these limits");
     desk.boss("fund 100000").await.failed(3, "reference");
+    if jiff::Timestamp::now() < "2027-12-01T00:00Z".parse().unwrap() {
+        desk.boss("year 2028").await.failed(3, "the rest of 2027");
+    }
     desk.boss("year 2029").await.failed(4, "only the year after");
     assert_eq!(desk.boss("show").await.json()["latest_run"], 0);
 

@@ -243,7 +243,7 @@ async fn earlier_pay_is_found_after_a_recovery_and_a_handover_and_is_granted_onl
     let [boss, spare, cfo, heir, tax] = ["boss", "spare", "cfo", "heir", "tax"].map(|name| desk.party(name));
     desk.net.fund(&[spare, heir]).await.unwrap();
     desk.pay_old(1, "2027-12").await;
-    desk.boss("year 2028").await.succeeded();
+    desk.boss("year 2028 --yes").await.succeeded();
     desk.before("rates --federal 20 --state 5 --social 10 --retirement 6").await;
     desk.before_at(&desk.payroll, "ann", "advance 100 --reference rent").await;
     desk.pay_old(2, "2028-01").await;
@@ -326,7 +326,7 @@ async fn a_debtor_who_left_during_a_move_still_owes_and_a_spare_gets_the_years_b
     let (mut desk, [ann, bob]) = Desk::of_first_release(20_000).await;
     desk.pay_old(1, "2027-01").await;
     for year in 2028..=2030 {
-        desk.boss(&format!("year {year}")).await.succeeded();
+        desk.boss(&format!("year {year} --yes")).await.succeeded();
     }
     desk.pay_old(2, "2030-01").await;
     desk.before_at(&desk.payroll, "bob", "advance 500").await;
@@ -355,7 +355,7 @@ async fn a_statement_has_the_savings_of_a_year_in_which_only_their_rate_changed(
     save(6).await;
     desk.pay_old(2, "2027-12").await;
     // In this year, only a file can tell whose bonus came at which rate.
-    desk.boss("year 2028").await.succeeded();
+    desk.boss("year 2028 --yes").await.succeeded();
     desk.pay_old(3, "2028-01").await;
     save(7).await;
     desk.before(&format!("salary {bob} 4000")).await;

@@ -42,7 +42,7 @@ async fn a_late_hold_holds_and_nobody_can_send_a_refused_change_once_it_would_pa
     desk.boss("pay bob.csv --period 2027-01 --yes").await.failed(3, "other payments for");
 
     let office = Office::from(desk);
-    let replay = refused_step(&office, "payroll year 2028", "released first").await;
+    let replay = refused_step(&office, "payroll year 2028 --yes", "released first").await;
     office.run("boss", &format!("payroll reverse {ann}")).await.succeeded();
     assert!(
         office

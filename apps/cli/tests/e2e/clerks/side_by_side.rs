@@ -54,7 +54,7 @@ async fn a_refused_proposal_is_void_and_a_cancel_holds_what_an_earlier_one_paid_
     office.run("boss", &approve(&office, "fund 900000", "fund.json").await).await.succeeded();
     office.run("boss", &half.replace("pay.json", "new.json")).await.failed(4, "Only a release");
 
-    let year = approve(&office, "year 2028", "year.json").await;
+    let year = approve(&office, "year 2028 --yes", "year.json").await;
     let replay = refused_step(&office, &year, "released first").await;
     office.run("boss", "payroll release").await.succeeded();
     let outcome = office.net.rpc().request::<String>("eth_call", replay).await;
