@@ -40,13 +40,16 @@ A dismissal's request still lacks the firm's secret. It carries the secrets of j
 ## What it costs
 
 The approver encrypts the file twice, once to look and once to sign. A wallet that is a contract must pass each grant on to its reader, with one signature for each 50 workers. Accounts will end that.
+The grants show on the ledger whose limit or payment a request concerns, even if it is never sent. Sharing everybody's would hide that, and show the approver more than it approves.
 The employer can leave Checks out. Running the review on the approver's side would need the pay file and the treasury.
 
 ## Notices
 
 The same test found seven notices that outlived the truth. Two earlier ones had each got a rule for taking them away. Now a job's outcome says only what happened, which stays true. Words about what still waits come with a function that derives them from the ledger, and a request's state is read from the contract (`status_of`).
 
-## A mistake
+## Mistakes
+
+On the command line an approver now signs only what can be described, and `correct-move --paid-until` had no words, so for a while it could not be approved. Reading found that, and no test.
 
 The first landing made the future of `Worker::postings` lose `Send`, and the benchmark did not compile for three minutes. Clippy had said so, but its exit code was lost in a pipe.
 

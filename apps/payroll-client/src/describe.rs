@@ -214,6 +214,10 @@ fn of_call(call: Call, rates: &Rates) -> Result<String, Error> {
         }
         Call::setSponsor(it) => format!("Have the quota of {} pay for the firm's work.", it.sponsor),
         Call::startYear(it) => format!("Start tax year {}. There is no way back.", it.next),
+        Call::correctFirstDay(it) => format!(
+            "Pay for the days from {} on. The firm that this one moved from has paid for the earlier ones.",
+            PayPeriod::date(it.firstDay)
+        ),
         Call::closeDebt(it) => format!("Close the debt of {}.", it.account),
         Call::setPayees(it) => of_payees(&it.next),
         _ => return Err(Error::Indescribable),
@@ -412,6 +416,12 @@ mod tests {
             json!({ "set_terms": [{ "line": 2, "worker": Address::ZERO, "value": ["9000", null, null] }] }),
         );
         assert_eq!(shown.rows[0].amounts, dollars([("old salary", 5000), ("salary", 9000)]));
+    }
+
+    #[test]
+    fn a_corrected_day_of_a_move_is_shown() {
+        let job = Job::move_until(jiff::civil::date(2027, 1, 31)).unwrap();
+        assert!(job.describe(&Facts::default()).unwrap().words.contains("from 2027-02-01 on"));
     }
 
     #[test]

@@ -233,6 +233,10 @@ impl PayPeriod {
             .ok_or(Error::PeriodOutOfRange)
     }
 
+    pub(crate) fn date(day: u16) -> Date {
+        DAY_ZERO + i32::from(day).days()
+    }
+
     pub(crate) fn encode(&self) -> Result<abi::Period, Error> {
         let (first, last) = (Self::day(self.dates.first)?, Self::day(self.dates.last)?);
         Ok(abi::Period { first, last, offCycle: self.off_cycle.map(|name| name.0).unwrap_or_default() })
@@ -240,7 +244,7 @@ impl PayPeriod {
 
     /// What a run is for.
     pub fn of(run: &abi::Run) -> Self {
-        let [first, last] = [run.first, run.last].map(|day| DAY_ZERO + i32::from(day).days());
+        let [first, last] = [run.first, run.last].map(Self::date);
         Self {
             dates: Period { first, last },
             off_cycle: (!run.offCycle.is_zero()).then_some(PeriodName(run.offCycle)),

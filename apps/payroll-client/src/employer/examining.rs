@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use alloy_primitives::{Address, B256};
+use alloy_sol_types::SolCall;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use ts_rs::TS;
@@ -148,7 +149,14 @@ impl<H: Host> Employer<H> {
         let facts = Facts { rates: self.firm.summary().await?.rates, workers: workers.collect(), reversed };
         // The version held before all this was read, too. So these are the terms under which the steps take effect.
         self.vet_proposal(proposal).await?;
-        job.describe(&facts)
+        let mut description = job.describe(&facts)?;
+        if let Job::Call(call) = &job
+            && let Ok(start) = Contract::startYearCall::abi_decode(call)
+            && let Some(doubt) = self.firm.doubt_about_year(start.next).await?
+        {
+            description.words += &format!(" Note that {doubt}.");
+        }
+        Ok(description)
     }
 
     async fn is_approver(&self) -> Result<bool, Error> {

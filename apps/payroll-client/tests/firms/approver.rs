@@ -221,7 +221,9 @@ fn a_request_is_called_what_has_become_of_it() {
 #[test]
 fn a_new_tax_year_is_doubted_before_december() {
     block_on(async {
-        let desk = Desk::open(Setup::default()).await;
+        let desk = open(false).await;
+        let words = shown(&desk, &Job::call(Contract::startYearCall { next: 2028 })).await;
+        assert!(words[0].contains("it is only 2027-01-01"), "{words:?}");
         let firm = desk.firm(&desk.party("boss")).await;
         let doubt = firm.doubt_about_year(2028).await.unwrap().unwrap();
         assert!(doubt.contains("the rest of 2027"), "{doubt}");
