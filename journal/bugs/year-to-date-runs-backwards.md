@@ -12,6 +12,6 @@
 
 Putting only a correction in the place of what it corrects was not enough: pay that is simply late has the same symptom. Sorting off-cycle pay by its days was wrong too, since a bonus for the whole year would open as the newest until December.
 
-**Cost.** Two more reads of the ledger for a payslip. After late pay for an earlier period, a later payslip that is opened again has a higher year to date than when it was printed.
+**Cost.** A payday's payslip takes no more calls to the ledger, and any other takes about three. The first fix cost every payslip those, which the test of its calls caught. After late pay for an earlier period, a later payslip that is opened again has a higher year to date than when it was printed.
 
 **Test.** `apps/payroll-client/tests/firms/payslips.rs`, and `a month that is paid anew…` in `apps/web/test/true-figures.test.ts`.

@@ -145,6 +145,7 @@ test('a proposal holds no secret, and an approver who has left reads no later no
     'firm',
     'root',
     'sealed',
+    'steps',
     'terms_version',
   ])
   const key = await viewOf<Handle[]>(boss, clerk.firm, 'secretOf', clerk.firm)

@@ -47,7 +47,9 @@ impl Office<'_> {
             && !self.is_approver()
             && let Some(doubt) = self.firm().doubt_about_year(next).await?
         {
-            return Err(Exit::BadInput.because(format!("nothing was sent: {doubt}. If that is meant, give --yes")));
+            return Err(
+                Exit::BadInput.because(format!("nothing was sent: {doubt}. If that is meant, give --yes"))
+            );
         }
         self.change(&Job::call(Contract::startYearCall { next }), format!("The year is now {next}.")).await
     }

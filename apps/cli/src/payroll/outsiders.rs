@@ -14,9 +14,9 @@ use super::{
     office::Office,
     party::AtFirm,
     periods::{Found, label},
-    selection::Selection,
     results::Done,
     revoke::nothing_revoked,
+    selection::Selection,
 };
 use crate::{exit::Exit, output::Output, sample::Accounts};
 

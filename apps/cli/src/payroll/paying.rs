@@ -14,9 +14,9 @@ use super::{
     command::QuotaArg,
     file::FileArgs,
     office::Office,
-    selection::Selection,
     results::{Counted, Done},
     review::ReviewArgs,
+    selection::Selection,
 };
 use crate::exit::Exit;
 

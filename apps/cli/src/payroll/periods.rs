@@ -7,7 +7,11 @@ use veilpay_payroll::{Native, Period};
 use veilpay_payroll_client::{Firm, PayPeriod, PaymentId, abi::Run};
 use veilpay_protocol::Address;
 
-use super::{first_release::earlier, party::Party, selection::{OffCycleArg, Selection}};
+use super::{
+    first_release::earlier,
+    party::Party,
+    selection::{OffCycleArg, Selection},
+};
 use crate::exit::Exit;
 
 /// Where a payday is. A firm that has moved has some in its old contract.

@@ -13,8 +13,8 @@ use super::{
     first_release::{self, earlier},
     party::{AtFirm, ReferenceArg},
     periods::{Found, label},
-    selection::Selection,
     results::{Collected, Credit, Done, name_employer},
+    selection::Selection,
     statements::{Payslip, Year},
     wallets,
 };

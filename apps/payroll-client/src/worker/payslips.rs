@@ -7,7 +7,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 use alloy_primitives::{B256, Bytes, aliases::U24};
 use veilpay_payroll_rules::Micros;
 
-use self::order::{Order, runs_of};
+use self::order::{Order, is_plainly_last, runs_of};
 use super::Worker;
 use crate::{
     Error, Host, HostError, Lines, PayPeriod, Payslip, Posting,
@@ -66,12 +66,26 @@ struct Placed {
     lost: Vec<Posting>,
 }
 
+impl Placed {
+    fn as_made(posting: &Posting) -> Self {
+        Self { posting: posting.clone(), gained: Vec::new(), lost: Vec::new() }
+    }
+}
+
 impl<H: Host> Worker<H> {
     /// At least the `count` payments and reversals that were made last, if there are so many. They are in the order of
     /// the years to date, newest first, with each reversal ahead of its payment. The first is the newest of all.
     pub async fn postings(&self, count: usize) -> Result<Vec<Posting>, Error> {
         let (firm, account) = (&self.firm, self.account);
-        let year = self.record().await?.year;
+        let worker = self.record().await?;
+        if count == 1
+            && let Some(posting) =
+                firm.postings(account, 0, |found| !found.is_empty()).await?.into_iter().next()
+            && is_plainly_last(&posting, &worker, &firm.run(posting.run).await?, &firm.summary().await?)
+        {
+            return Ok(vec![posting]);
+        }
+        let year = worker.year;
         let latest = Order::read(firm, account, year).await?;
         let has_newest = |found: &[Posting]| found.iter().any(|it| Some(it.id()) == latest.last());
         let is_enough = |found: &[Posting]| found.len() >= count && has_newest(found);
@@ -109,7 +123,10 @@ impl<H: Host> Worker<H> {
         let firm = &self.firm;
         let (worker, run, summary) =
             futures::try_join!(self.record(), firm.run(posting.run), firm.summary())?;
-        let Placed { posting, gained, lost } = &self.place(posting, run.year).await?;
+        let Placed { posting, gained, lost } = &match is_plainly_last(posting, &worker, &run, &summary) {
+            true => Placed::as_made(posting),
+            false => self.place(posting, run.year).await?,
+        };
         let figures = async {
             let (own, slip) = self.payment(&worker, posting, run.year).await?;
             let mut sums = match self.sums_on(&worker, posting, slip, run.year).await? {
@@ -170,7 +187,7 @@ impl<H: Host> Worker<H> {
             .displaced_by(posting.id())
             .map(|payments| Vec::from_iter(payments.iter().filter(|it| it.stands).map(|it| it.id)));
         if order.as_of <= posting.as_of && gained.is_empty() && lost.is_empty() {
-            return Ok(Placed { posting: posting.clone(), gained: Vec::new(), lost: Vec::new() });
+            return Ok(Placed::as_made(posting));
         }
         let pick = |found: &[Posting]| {
             let payments = |ids: &[_]| {

@@ -22,8 +22,9 @@ export function ReadersCard({ session, history }: Props) {
       <p class="muted">
         Your own reads are not recorded here, so neither are those of anyone who has your key. Nor
         are your employer's reads of what it holds for good: your salary, your limit, any debt, what
-        it paid you, and the taxes that it reports. Its second approver, if it has one, reads your salary, limit and pay too. Anyone else must make a request on the ledger,
-        and is listed here if it is allowed.
+        it paid you, and the taxes that it reports. Its second approver, if it has one, reads your
+        salary, limit and pay too. Anyone else must make a request on the ledger, and is listed here
+        if it is allowed.
       </p>
     </Card>
   )

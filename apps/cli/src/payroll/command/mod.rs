@@ -13,8 +13,8 @@ pub use self::{change::Change, new::NewCommand, options::*};
 use super::{
     file::FileArgs,
     party::{AtFirm, Party, ReferenceArg},
-    selection::{OffCycleArg, Selection},
     review::ReviewArgs,
+    selection::{OffCycleArg, Selection},
 };
 
 #[derive(Subcommand)]

@@ -8,7 +8,7 @@ use veilpay_protocol::Address;
 use super::options::{OfficerArgs, PayeeArgs, YearArg};
 use crate::{
     money_arg::{checksummed, micros, payee},
-    payroll::{file::FileArgs, party::AtFirm, selection::Selection, review::ReviewArgs},
+    payroll::{file::FileArgs, party::AtFirm, review::ReviewArgs, selection::Selection},
 };
 
 /// Commands that a firm of the first release does not have.

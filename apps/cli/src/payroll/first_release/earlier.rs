@@ -12,7 +12,7 @@ use veilpay_protocol::Address;
 use crate::{
     exit::Exit,
     output::Output,
-    payroll::{file::FileArgs, office::Office, party::Party, selection::Selection, results::Done},
+    payroll::{file::FileArgs, office::Office, party::Party, results::Done, selection::Selection},
 };
 
 /// A run from before the move. Its number is `None` for the latest.

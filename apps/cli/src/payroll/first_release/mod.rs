@@ -18,12 +18,12 @@ use veilpay_payroll_client::OldFirm;
 use veilpay_protocol::{Address, Identity};
 
 use super::{
-    years::show_years,
     command::{Change, Command, NewCommand, YearArg},
     failures::needs_move,
     party::{AtFirm, Party},
     results::{Counted, Done, Treasury},
     revoke::nothing_revoked,
+    years::show_years,
 };
 use crate::{exit::Exit, output::Output};
 

@@ -85,7 +85,7 @@ async fn three_months_with_mistakes_end_with_every_figure_right() {
 
     // A new year starts from nothing, and the old one can still be read.
     desk.boss("pay pay.csv --period 2028-01 --yes").await.failed(3, "tax year 2027");
-    desk.boss("year 2028").await.succeeded();
+    desk.boss("year 2028 --yes").await.succeeded();
     desk.boss("pay pay.csv --period 2028-01 --yes").await.succeeded();
     assert_shows(
         &desk.run("ann", "payslip").await.json(),

@@ -9,8 +9,8 @@ use alloy_sol_types::SolCall;
 use jiff::civil::Date;
 
 use crate::{
-    Error, Firm, Host, PayPeriod, PaymentId,
-    abi::{Contract, Run},
+    Error, Firm, Host, PayPeriod, PaymentId, Posting,
+    abi::{Contract, Run, Views::Summary, Worker},
     firm::decode,
 };
 
@@ -76,6 +76,15 @@ impl Order {
             after.iter().filter(|it| it.id.index < id.index).copied().collect(),
         ]
     }
+}
+
+/// Whether a payment counts after all others, by what its payslip reads anyway. That spares a payday's millions of
+/// readers the [`Order`]. It was made last, in the firm's latest run, and no later day was ever paid for.
+pub(super) fn is_plainly_last(posting: &Posting, worker: &Worker, run: &Run, firm: &Summary) -> bool {
+    let is_made_last = posting.as_of == worker.paidAt.to::<u64>()
+        && (run.year, u32::from(posting.index) + 1) == (worker.year, worker.entries.into());
+    let has_latest_days = !run.offCycle.is_zero() || u32::from(run.last) + 1 == u32::from(worker.paidUntil);
+    is_made_last && has_latest_days && posting.run == firm.runs.to::<u32>() && !posting.is_taken_back()
 }
 
 /// Its future is `Send`, which that of `view_each` is not.
