@@ -48,8 +48,18 @@ One wrong guess: that a balance which the firm shows again counts as the firm's 
 
 ## Officers' spares
 
-An earlier entry called a lost employer's key beyond any design, since whoever could replace it could steal with it. That holds only if nobody was named before. A spare takes the office alone: the other officer's consent would fail exactly when both keys are lost, and an officer can hand its key on anyway.
+An earlier entry called a lost employer's key beyond any design, since whoever could replace it could steal with it. That holds only if nobody was named before. A spare takes the office alone: the other officer's consent would fail exactly when both keys are lost, and was given when the spare was named.
 It gets the employer's tokens of that moment, and nothing later, so no guess about an idle key is needed.
+
+## What an independent review found
+
+No release had these.
+
+| Fault | Fix |
+|---|---|
+| The freeze stopped a key's own calls, but not a firm's `handOver`. A thief could have a leaked reader name a spare at a firm of its own, and take everything. Collecting there also made the key look in use. | The token ignores a frozen key in both. A separate call serves the word that such a key gave under earlier code. |
+| An approver's takeover marked the old reader as newly named. An officer's own calls could also show it new figures. | Both wait for the wallet's sign-in. |
+| Each officer named its spare alone. So the thief of one key could take that office for good, where both officers could have replaced the key. | Under a second approver, the other officer agrees. An approved step would have done too, but the approver cannot propose one. |
 
 ## What stays
 

@@ -262,6 +262,7 @@ fn explain(refusal: &Refusal) -> String {
         }
         Refusal::ReaderOutdated(_) => "the employer's wallet must first open the firm, which gives it a new reader".into(),
         Refusal::InvalidSpare(it) => format!("{} cannot be a spare. Name another key, or a wallet", it.spare),
+        Refusal::SpareNotNamed(it) => format!("the other officer has not named {} as its spare", it.spare),
         Refusal::NotTheSpare(it) => format!("no officer of this firm has named {} as its spare", it.sender),
         Refusal::NoSharedReader(it) => format!("this firm cannot move the tokens of {}. Try another that named it", it.key),
         Refusal::RunHeld(it) => format!("run {} is held, and an officer must release it", it.run),

@@ -43,6 +43,8 @@ pub(crate) enum Request {
         spare: Option<Address>,
         tokens_follow: bool,
     },
+    /// To the spare that the other officer has named.
+    AgreeToSpare(#[ts(as = "Hex")] Address),
     /// Puts the visitor in the place of the officer who named it.
     TakeOver {
         #[ts(as = "Hex")]
@@ -88,7 +90,9 @@ pub(crate) enum Answer {
     DepositReference(#[ts(as = "(String, Vec<Hex>)")] (String, Vec<Address>)),
     /// Whether there were any.
     TakeDeposits(bool),
-    NameSpare(()),
+    /// The other officer, if that must agree first.
+    NameSpare(#[ts(as = "Option<Hex>")] Option<Address>),
+    AgreeToSpare(()),
     TakeOver(()),
     /// Whether the outsider held anything.
     Revoke(bool),
@@ -150,6 +154,7 @@ pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
         Request::NameSpare { spare, tokens_follow } => {
             employer.name_spare(spare, tokens_follow).await.map(Answer::NameSpare)?
         }
+        Request::AgreeToSpare(spare) => employer.agree_to_spare(spare).await.map(Answer::AgreeToSpare)?,
         Request::TakeOver { reader } => employer.take_over(reader).await.map(Answer::TakeOver)?,
         Request::Revoke(outsider) => Answer::Revoke(employer.revoke(outsider).await?),
         Request::Apply(order, reviewed, checks) => {

@@ -26,6 +26,8 @@ pub(crate) enum Request {
     WaitingTaxes(()),
     /// Those of the employer and of the second approver.
     Spares(()),
+    /// Those that the other officer has yet to agree to.
+    WaitingSpares(()),
     Unpaid(PayPeriod),
     /// The keys of the worker that an address was hired as, or has recovered, if any.
     Keys(#[ts(as = "Hex")] Address),
@@ -54,6 +56,7 @@ pub(crate) enum Answer {
     Arrived((Micros, usize)),
     WaitingTaxes(Vec<WaitingTax>),
     Spares(#[ts(as = "(Option<Hex>, Option<Hex>)")] [Option<Address>; 2]),
+    WaitingSpares(#[ts(as = "(Option<Hex>, Option<Hex>)")] [Option<Address>; 2]),
     Unpaid(Unpaid),
     Keys(Option<Keys>),
     Mistyped(#[ts(as = "Option<Hex>")] Option<Address>),
@@ -154,6 +157,7 @@ pub async fn as_anyone(page: Page, firm: String, request: String) -> Json {
         Request::Due(()) => Answer::Due(firm.due().await?),
         Request::Arrived(token) => Answer::Arrived(firm.credits_of(token, firm.address()).await?),
         Request::WaitingTaxes(()) => Answer::WaitingTaxes(firm.waiting_taxes().await?),
+        Request::WaitingSpares(()) => Answer::WaitingSpares(Employer::new(firm).waiting_spares().await?),
         Request::Spares(()) => Answer::Spares(Employer::new(firm).spares().await?),
         Request::Unpaid(period) => Answer::Unpaid(firm.staff_without(&period).await?),
         Request::Keys(address) => match firm.account_of(address).await {

@@ -44,7 +44,6 @@ abstract contract Approvals is Backing {
     error LastsTooLong();
     error Cancelled();
     error UnknownStep();
-    error ReaderOutdated();
 
     /// @notice Takes an approved step. One that was taken already does nothing.
     /// @param signatures The employer's, and the second approver's if the firm has one.

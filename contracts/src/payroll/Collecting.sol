@@ -27,10 +27,9 @@ abstract contract Collecting is Sums {
         if (_isSame(funded, collected)) return;
 
         _checkRecipient(to);
-        _token.noteActive(to);
         holding.collected = funded;
         eint amount = collected.isInitialized() ? funded.sub(collected) : funded;
-        _payOut(to, amount);
+        _token.creditActive(to, amount.allowTransient(address(_token)));
         if (worker.reader != address(0)) _show(amount, _readerOf(account));
         emit Collected(account, to, amount);
     }

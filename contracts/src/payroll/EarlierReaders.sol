@@ -8,8 +8,8 @@ import {Holder} from "./Types.sol";
 
 /// @title The readers that contract wallets named under the code of 4cd33282 and 45467612
 /// @notice Such a key got its wallet's money. Most followed from the wallet's signature, which may be
-/// public. So it has no role, is credited nothing, and is granted nothing new. The firm takes no step until
-/// its own is replaced. `Token.moveToWallet` moves the tokens.
+/// public. So it is credited nothing, and shown no new figure. Until the firm's own is replaced, the firm takes
+/// no step, and no call that a reader may make. `Token.moveToWallet` moves the tokens.
 ///
 /// That code let a firm or a worker name any key. So only the key's own word shows that its tokens are
 /// a wallet's, and none are taken without it.
@@ -31,7 +31,7 @@ abstract contract EarlierReaders is Backing {
         }
         isKnown = isKnown && !Signatures.hasKey(_officers.employer);
         require(isKnown && _token.dedicatedTo(key) == address(_token), NoSharedReader(key));
-        _token.handOver(key, _officers.employer, end);
+        _token.handOverFromReader(key, _officers.employer, end);
     }
 
     /// @notice Those of a worker, or under the firm's own address of its employers. Zero stands for none.

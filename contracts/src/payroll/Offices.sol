@@ -19,6 +19,7 @@ abstract contract Offices is Approvals {
 
     error InvalidOfficers();
     error InvalidSpare(address spare);
+    error SpareNotNamed(address spare);
     error NotTheSpare(address sender);
     error NothingToFetch();
 
@@ -43,6 +44,8 @@ abstract contract Offices is Approvals {
     }
 
     /// @notice Names the address that may take the caller's office at any time, or zero.
+    /// Under a second approver it counts only once the other officer agrees. Otherwise the thief of one
+    /// key could lock its officer out, where both could have replaced that key.
     /// @param takesTokens It then gets all of the employer's tokens too. An approver's never move.
     function nameSpare(address spare, bool takesTokens) external only(OFFICERS) {
         address officer = _sender();
@@ -52,8 +55,17 @@ abstract contract Offices is Approvals {
         require(!isUseless, InvalidSpare(spare));
         _voidRelayed();
         takesTokens = takesTokens && officer == _officers.employer;
-        _spares[officer] = Spare(spare, takesTokens);
-        emit SpareNamed(officer, spare, takesTokens);
+        _waitingSpares[officer] = Spare(spare, takesTokens);
+        bool isNew = spare != address(0) && spare != _spares[officer].key;
+        if (!isNew || _officers.approver == address(0)) _confirmSpare(officer);
+    }
+
+    /// @notice Agrees to the spare that the caller's fellow officer has named.
+    function agreeToSpare(address spare) external only(OFFICERS) {
+        require(_sender() != address(this), NotAnOfficer(address(this)));
+        address other = _sender() == _officers.employer ? _officers.approver : _officers.employer;
+        require(spare != address(0) && _waitingSpares[other].key == spare, SpareNotNamed(spare));
+        _confirmSpare(other);
     }
 
     /// @notice Puts the caller in the place of the officer who named it.
@@ -62,6 +74,7 @@ abstract contract Offices is Approvals {
         (Spare memory spare, Officers memory next) = (_spares[officer], _officers);
         require(Typos.means(spare.key, _sender()), NotTheSpare(_sender()));
         if (officer == next.approver) {
+            require(!_hasEarlierReader(), ReaderOutdated());
             next.approver = _sender();
             return _seat(next);
         }
@@ -85,8 +98,14 @@ abstract contract Offices is Approvals {
         return isOver ? 0 : _takeover.credits;
     }
 
-    function spareOf(address officer) external view returns (Spare memory) {
-        return _spares[officer];
+    function spareOf(address officer) external view returns (address named, address waiting) {
+        return (_spares[officer].key, _waitingSpares[officer].key);
+    }
+
+    function _confirmSpare(address officer) private {
+        Spare memory spare = _spares[officer] = _waitingSpares[officer];
+        delete _waitingSpares[officer];
+        emit SpareNamed(officer, spare.key, spare.takesTokens);
     }
 
     function _fetch(uint256 credits) private {
@@ -126,6 +145,7 @@ abstract contract Offices is Approvals {
     function _dismissOfficer(address officer) private {
         _depositors.push(officer);
         delete _spares[officer];
+        delete _waitingSpares[officer];
     }
 
     function _consentTo(Officers calldata next, address reader) private view returns (bytes32) {

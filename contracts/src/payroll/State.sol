@@ -231,6 +231,8 @@ abstract contract State {
     mapping(address party => address) internal _earlierReaders;
     mapping(address officer => Spare) internal _spares;
     Takeover internal _takeover;
+    /// @dev Those that the other officer has yet to agree to.
+    mapping(address officer => Spare) internal _waitingSpares;
 
     /// @dev For whom the firm is calling itself. Its own address stands for all its officers.
     address internal transient _actor;
@@ -245,6 +247,7 @@ abstract contract State {
     error LengthMismatch();
     error TextTooLong();
     error StaleTerms();
+    error ReaderOutdated();
     error StillMoving();
     error RepaymentDue(address account);
 
@@ -267,13 +270,15 @@ abstract contract State {
     function _checkRole(uint256 roles) internal view {
         address sender = _sender();
         require(sender == address(this) || _rolesOf(sender) & roles != 0, NotAnOfficer(sender));
+        // Whoever makes them, the reader's calls grant it something.
+        require(roles & READER == 0 || !_hasEarlierReader(), ReaderOutdated());
     }
 
     function _rolesOf(address key) internal view returns (uint256 roles) {
         if (key == address(0)) return 0;
         if (key == _officers.employer) roles |= EMPLOYER;
         if (key == _officers.approver) roles |= APPROVER;
-        if (key == _officers.reader && !_hasEarlierReader()) roles |= READER;
+        if (key == _officers.reader) roles |= READER;
     }
 
     /// @dev See `EarlierReaders`.

@@ -90,7 +90,8 @@ abstract contract WorkerKeys is EarlierReaders {
         _own(account);
         require(canRecoverTokens(account, former), InvalidKey(former));
         _checkRecipient(to);
-        _token.handOver(former, to, end);
+        if (holderOf(account, former) == Holder.Wallet) _token.handOverFromReader(former, to, end);
+        else _token.handOver(former, to, end);
     }
 
     /// @notice Keeps a secret of the worker's own, unless it has one. A recovery brings it back, so
@@ -148,6 +149,7 @@ abstract contract WorkerKeys is EarlierReaders {
         if (!Signatures.hasKey(key)) return _holders[account][key] == Holder.Worker;
         (Holder holder, address heir) = (holderOf(account, key), _heirs[account][key]);
         if (holder == Holder.Wallet) return true;
+        if (_token.dedicatedTo(key) != address(0)) return false;
         return
             holder == Holder.Worker && (heir == address(0) || Typos.means(heir, _ownerOf(account)));
     }

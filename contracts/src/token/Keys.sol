@@ -73,8 +73,14 @@ abstract contract Keys is References {
     /// @param end The credits are those before this position, or the latest if it is past them all.
     /// With zero, only the used keys go.
     /// @return How many are left before that position.
+    /// @dev Whoever has a frozen key could have it name any address, at a firm of their own.
     function handOver(address from, address to, uint256 end) external onlyFirm returns (uint256) {
-        return _succeed(from, to, end);
+        return dedicatedTo[from] == address(0) ? _succeed(from, to, end) : 0;
+    }
+
+    /// @notice The same for a key that may be frozen, on a word that it gave the firm under earlier code.
+    function handOverFromReader(address from, address to, uint256 end) external onlyFirm {
+        _succeed(from, to, end);
     }
 
     /// @notice The same for an address that is `to` mistyped. That is the caller, or any firm.
@@ -87,7 +93,7 @@ abstract contract Keys is References {
 
     /// @notice Notes that a key has asked a firm for money.
     function noteActive(address key) external onlyFirm {
-        activeAt[key] = block.number;
+        _noteActive(key);
     }
 
     /// @notice The keys whose used references count for `account`.
@@ -105,6 +111,11 @@ abstract contract Keys is References {
             if (_lateAt[former][key] < formers[i].until) return former;
         }
         return address(0);
+    }
+
+    /// @dev The thief of a frozen key must not make it look in use.
+    function _noteActive(address key) internal {
+        if (dedicatedTo[key] == address(0)) activeAt[key] = block.number;
     }
 
     function _isKeysCall(bytes4 selector) internal pure returns (bool) {

@@ -210,10 +210,16 @@ contract Token is Keys, Upgradeable {
 
     /// @notice Pays out of what a firm has taken. The firm has proved that it holds `amount`, and
     /// that this is not negative.
-    function credit(address to, eint amount) external onlyFirm {
+    function credit(address to, eint amount) public onlyFirm {
         require(amount.bound() <= MAX_CREDIT_BOUND, CreditTooWide());
         _reserve.notePayout(msg.sender, to);
         _credit(msg.sender, to, amount);
+    }
+
+    /// @notice The same and `noteActive`, for the gas of one call.
+    function creditActive(address to, eint amount) external {
+        credit(to, amount);
+        _noteActive(to);
     }
 
     /// @notice What `applyPending` has yet to make available.

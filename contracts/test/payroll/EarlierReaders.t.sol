@@ -3,10 +3,10 @@ pragma solidity ^0.8.28;
 
 import {Wallet} from "../../lab/Wallet.sol";
 import {eint} from "../../src/Veil.sol";
-import {Approvals} from "../../src/payroll/Approvals.sol";
 import {Disclosures} from "../../src/payroll/Disclosures.sol";
 import {EarlierReaders} from "../../src/payroll/EarlierReaders.sol";
 import {Founding} from "../../src/payroll/Founding.sol";
+import {Offices} from "../../src/payroll/Offices.sol";
 import {State} from "../../src/payroll/State.sol";
 import {Holder, NET, Officers} from "../../src/payroll/Types.sol";
 import {WorkerKeys} from "../../src/payroll/WorkerKeys.sol";
@@ -62,8 +62,8 @@ contract FirmEarlierReadersTest is BackedOffice {
         _refused(
             BOB, abi.encodeCall(Token.wrap, ("gift", old, 0)), Balances.InvalidRecipient.selector
         );
-        _fails(old, abi.encodeCall(Disclosures.showRun, (1)), State.NotAnOfficer.selector);
-        _refuse(_dismissal(ANN), Approvals.ReaderOutdated.selector);
+        _fails(old, abi.encodeCall(Disclosures.showRun, (1)), State.ReaderOutdated.selector);
+        _refuse(_dismissal(ANN), State.ReaderOutdated.selector);
 
         vm.prank(wallet);
         firm.nameReader(next);
@@ -71,6 +71,45 @@ contract FirmEarlierReadersTest is BackedOffice {
         token.moveToWallet(old, 12);
         vm.assertTrue(_tokens(old) == 0 && _open(Tokens.credits(token, wallet)[0], next) == 500);
         _do(_dismissal(ANN));
+    }
+
+    function test_aLeakedReaderGetsNothingOutThroughAFirmOfItsOwn() public {
+        _employ(wallet, true);
+        _releaseThisCode();
+        backing = abi.encode(token, _payees(1));
+        _found(address(0));
+        _hire(old, SALARY, 0);
+        _pay(0, old, 0);
+        _fund();
+        uint256 activeAt = token.activeAt(old);
+        vm.roll(vm.getBlockNumber() + 1);
+        vm.startPrank(old);
+        firm.collect(old, old, new eint[](0));
+        firm.setKeys(old, old, OUTSIDER, "");
+        vm.startPrank(OUTSIDER);
+        firm.recover(old, OUTSIDER, "");
+        vm.stopPrank();
+        vm.assertTrue(!firm.canRecoverTokens(old, old) && token.activeAt(old) == activeAt);
+
+        _do(_handover(Officers(old, address(0), next), [OLD_KEY, 0]));
+        vm.prank(old);
+        firm.nameSpare(OUTSIDER, true);
+        vm.prank(OUTSIDER);
+        firm.takeOver(old, OUTSIDER);
+        vm.assertEq(_tokens(OUTSIDER), 0);
+    }
+
+    function test_noApproverBringsALeakedReaderBack() public {
+        address approver = vm.addr(7);
+        _do(_handover(Officers(wallet, approver, old), [BOSS_KEY, 7]));
+        _releaseThisCode();
+        vm.prank(approver);
+        firm.nameSpare(SPARE, false);
+        vm.prank(wallet);
+        firm.agreeToSpare(SPARE);
+        bytes4 refusal = State.ReaderOutdated.selector;
+        _fails(SPARE, abi.encodeCall(Offices.takeOver, (approver, SPARE)), refusal);
+        _fails(approver, abi.encodeCall(Disclosures.showYear, (2027, _only(BOB))), refusal);
     }
 
     function test_whatWasOnItsWayToAReaderGoesToItsWallet() public {
@@ -112,7 +151,7 @@ contract FirmEarlierReadersTest is BackedOffice {
         _work(other, Holder.Wallet);
         _releaseThisCode();
         _refused(wallet, abi.encodeCall(Keys.moveToWallet, (old, 12)), Keys.NotTheWallet.selector);
-        _fails(old, _movingShared(), State.NotAnOfficer.selector);
+        _fails(old, _movingShared(), State.ReaderOutdated.selector);
         _fails(
             old,
             abi.encodeCall(WorkerKeys.declareKey, (other, Holder.Helper)),
@@ -120,8 +159,10 @@ contract FirmEarlierReadersTest is BackedOffice {
         );
         _name(other, address(0));
         vm.assertTrue(firm.canRecoverTokens(other, old));
-        vm.prank(wallet);
+        vm.startPrank(wallet);
+        firm.nameReader(next);
         _send(_movingShared());
+        vm.stopPrank();
         vm.assertEq(_tokens(wallet), 500);
     }
 
@@ -131,6 +172,8 @@ contract FirmEarlierReadersTest is BackedOffice {
         address buyer = address(new Wallet(BOSS));
         _do(_handover(Officers(buyer, address(0), next), [BOSS_KEY, 0]));
         _releaseThisCode();
+        vm.prank(buyer);
+        firm.nameReader(next);
         _fails(buyer, _movingShared(), EarlierReaders.NoSharedReader.selector);
     }
 

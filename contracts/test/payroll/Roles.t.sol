@@ -186,6 +186,9 @@ contract FirmRolesTest is BackedOffice {
         bytes memory call = abi.encodeCall(Offices.nameSpare, (OUTSIDER, false));
         _assertRow(call, State.NotAnOfficer.selector, [true, true, false, false, false]);
         _refuse(call, State.NotAnOfficer.selector);
+        call = abi.encodeCall(Offices.agreeToSpare, (OUTSIDER));
+        _assertRow(call, State.NotAnOfficer.selector, [true, true, false, false, false]);
+        _refuse(call, State.NotAnOfficer.selector);
         call = abi.encodeCall(Offices.nameReader, (vm.addr(READER_KEY)));
         _assertRow(call, State.NotAnOfficer.selector, [true, false, false, false, false]);
     }
@@ -213,7 +216,9 @@ contract FirmRolesTest is BackedOffice {
     }
 
     function test_noRoleHasTheFirmsRightsInItsToken() public {
-        bytes4[5] memory calls = [
+        bytes4[7] memory calls = [
+            Token.creditActive.selector,
+            Keys.handOverFromReader.selector,
             Token.take.selector,
             Token.credit.selector,
             Keys.handOver.selector,

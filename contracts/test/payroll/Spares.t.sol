@@ -44,8 +44,7 @@ contract FirmSparesTest is BackedOffice {
 
     function test_theApproversSpareGetsItsOfficeAndNothingElse() public {
         token.wrap("own", approver, 9);
-        vm.prank(approver);
-        firm.nameSpare(spare, true);
+        _name(approver, true);
         vm.prank(spare);
         firm.takeOver(approver, spare);
         Officers memory found = firm.summary().officers;
@@ -68,13 +67,11 @@ contract FirmSparesTest is BackedOffice {
 
     function test_noSpareOutlivesItsNamingOrItsOfficer() public {
         bytes memory taking = abi.encodeCall(Offices.takeOver, (BOSS, spare));
-        vm.startPrank(BOSS);
-        firm.nameSpare(spare, true);
-        firm.nameSpare(address(0), true);
-        vm.stopPrank();
-        _fails(spare, taking, Offices.NotTheSpare.selector);
+        _name(BOSS, true);
         vm.prank(BOSS);
-        firm.nameSpare(spare, true);
+        firm.nameSpare(address(0), true);
+        _fails(spare, taking, Offices.NotTheSpare.selector);
+        _name(BOSS, true);
         _do(_handover(Officers(approver, BOSS, address(this)), [APPROVER_KEY, BOSS_KEY]));
         _fails(spare, taking, Offices.NotTheSpare.selector);
     }
@@ -83,8 +80,7 @@ contract FirmSparesTest is BackedOffice {
         _fails(
             BOSS, abi.encodeCall(Offices.nameSpare, (approver, true)), Offices.InvalidSpare.selector
         );
-        vm.prank(approver);
-        firm.nameSpare(spare, false);
+        _name(approver, false);
         _takeOver(BOSS, false);
         _fails(
             spare,
@@ -93,9 +89,36 @@ contract FirmSparesTest is BackedOffice {
         );
     }
 
-    function _takeOver(address officer, bool takesTokens) private {
+    function test_theThiefOfOneKeyCannotLockItsOfficerOut() public {
+        _name(BOSS, true);
+        vm.prank(BOSS);
+        firm.nameSpare(OUTSIDER, true);
+        _fails(
+            BOSS, abi.encodeCall(Offices.agreeToSpare, (OUTSIDER)), Offices.SpareNotNamed.selector
+        );
+        _fails(
+            OUTSIDER,
+            abi.encodeCall(Offices.takeOver, (BOSS, OUTSIDER)),
+            Offices.NotTheSpare.selector
+        );
+        vm.prank(spare);
+        firm.takeOver(BOSS, spare);
+        _fails(
+            approver,
+            abi.encodeCall(Offices.agreeToSpare, (OUTSIDER)),
+            Offices.SpareNotNamed.selector
+        );
+    }
+
+    function _name(address officer, bool takesTokens) private {
         vm.prank(officer);
         firm.nameSpare(spare, takesTokens);
+        vm.prank(officer == BOSS ? approver : BOSS);
+        firm.agreeToSpare(spare);
+    }
+
+    function _takeOver(address officer, bool takesTokens) private {
+        _name(officer, takesTokens);
         vm.prank(spare);
         firm.takeOver(officer, address(this));
     }

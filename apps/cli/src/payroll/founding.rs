@@ -92,7 +92,11 @@ async fn create(
     let employer = host.found(&founding, name).await?;
     let [named, _] = employer.spares().await?;
     match spare {
-        Some(_) if named != spare => employer.name_spare(spare, true).await?,
+        Some(_) if named != spare => {
+            if let Some((other, spare)) = employer.name_spare(spare, true).await?.zip(spare) {
+                output.warn(super::officers::awaited(other, spare));
+            }
+        }
         None if named.is_none() => output.progress(
             "If this key is lost, so is the firm's treasury. `veilpay payroll spare` names a key that can take over",
         ),

@@ -87,6 +87,9 @@ async fn run_at(firm: Firm<Native>, command: &Command, at: &party::AtFirm, outpu
             officers::set(firm.clone(), at, next, consents, output).await
         }
         Command::New(NewCommand::Reader { .. }) => office().await?.name_reader().await,
+        &Command::New(NewCommand::Spare { address: Some(spare), agree: true, .. }) => {
+            office().await?.agree_to_spare(spare).await
+        }
         &Command::New(NewCommand::Spare { address, without_tokens, .. }) => {
             office().await?.name_spare(address, !without_tokens).await
         }

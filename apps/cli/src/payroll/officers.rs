@@ -93,7 +93,11 @@ pub async fn take_over(firm: Firm<Native>, at: &AtFirm, output: Output) -> Resul
     output.result(&Done::new(format!("{} Name a new spare, with `veilpay payroll spare`.", describe(&next))))
 }
 
-pub fn describe_spare(spare: Option<Address>, takes_tokens: bool) -> String {
+pub fn awaited(other: Address, spare: Address) -> String {
+    format!("that spare waits for {other}, who agrees with `veilpay payroll spare {spare} --agree`")
+}
+
+fn describe_spare(spare: Option<Address>, takes_tokens: bool) -> String {
     let tokens = if takes_tokens { "with" } else { "but not" };
     spare.map_or("Nobody may take your office over.".into(), |it| {
         format!("{it} may take your office over, {tokens} your tokens. Keep its key safe.")
@@ -103,8 +107,16 @@ pub fn describe_spare(spare: Option<Address>, takes_tokens: bool) -> String {
 impl Office<'_> {
     pub async fn name_spare(&self, spare: Option<Address>, tokens_follow: bool) -> Result<()> {
         self.host.wait_for_earlier().await?;
-        self.employer.name_spare(spare, tokens_follow).await?;
+        if let Some((other, spare)) = self.employer.name_spare(spare, tokens_follow).await?.zip(spare) {
+            return Err(Exit::Delayed.because(awaited(other, spare)));
+        }
         self.output.result(&Done::new(describe_spare(spare, tokens_follow && !self.is_approver())))
+    }
+
+    pub async fn agree_to_spare(&self, spare: Address) -> Result<()> {
+        self.host.wait_for_earlier().await?;
+        self.employer.agree_to_spare(spare).await?;
+        self.output.result(&Done::new(format!("{spare} may take the other officer's place.")))
     }
 
     pub async fn name_reader(&self) -> Result<()> {

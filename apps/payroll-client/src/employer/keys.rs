@@ -30,22 +30,50 @@ impl<H: Host> Employer<H> {
     }
 
     /// Names the address that may take the office of the host's actor at any time. If `tokens_follow`, an employer's spare
-    /// then gets all its tokens too.
-    pub async fn name_spare(&self, spare: Option<Address>, tokens_follow: bool) -> Result<(), Error> {
+    /// then gets all its tokens too. Gives the other officer, if that must [agree](Self::agree_to_spare) first.
+    pub async fn name_spare(
+        &self,
+        spare: Option<Address>,
+        tokens_follow: bool,
+    ) -> Result<Option<Address>, Error> {
         self.firm.refuse_dead_ends(spare.as_slice()).await?;
-        if spare.is_some() && self.firm.summary().await?.officers.employer == self.firm.host.actor() {
+        let officers = self.firm.summary().await?.officers;
+        let is_employer = officers.employer == self.firm.host.actor();
+        if spare.is_some() && is_employer {
             self.carry(&Default::default()).await?;
         }
         let call = Contract::nameSpareCall { spare: spare.unwrap_or_default(), takesTokens: tokens_follow };
-        self.send_as_officer(call).await
+        self.send_as_officer(call).await?;
+        let other = if is_employer { officers.approver } else { officers.employer };
+        Ok(self.waiting_spares().await?[usize::from(!is_employer)].map(|_| other))
+    }
+
+    /// Agrees to the spare that the other officer has named, unless that is done.
+    pub async fn agree_to_spare(&self, spare: Address) -> Result<(), Error> {
+        let other = usize::from(self.firm.summary().await?.officers.employer == self.firm.host.actor());
+        let is_done =
+            self.spares().await?[other] == Some(spare) && self.waiting_spares().await?[other].is_none();
+        if is_done { Ok(()) } else { self.send_as_officer(Contract::agreeToSpareCall { spare }).await }
     }
 
     /// The employer's and the second approver's.
     pub async fn spares(&self) -> Result<[Option<Address>; 2], Error> {
+        self.spares_by(|it| it.named).await
+    }
+
+    /// Those that the other officer has yet to agree to.
+    pub async fn waiting_spares(&self) -> Result<[Option<Address>; 2], Error> {
+        self.spares_by(|it| it.waiting).await
+    }
+
+    async fn spares_by(
+        &self,
+        pick: fn(Contract::spareOfReturn) -> Address,
+    ) -> Result<[Option<Address>; 2], Error> {
         let officers = self.firm.summary().await?.officers;
         let spare_of = async |officer| {
             let spare = self.firm.view_if_known(Contract::spareOfCall { officer }).await?;
-            Ok::<_, Error>(spare.map(|it| it.key).filter(|it| !it.is_zero()))
+            Ok::<_, Error>(spare.map(pick).filter(|it| !it.is_zero()))
         };
         Ok([spare_of(officers.employer).await?, spare_of(officers.approver).await?])
     }
@@ -65,7 +93,9 @@ impl<H: Host> Employer<H> {
                 sent => sent?,
             }
         }
-        while offices().await?[0] == actor && !firm.view(Contract::creditsToFetchCall {}).await?.is_zero() {
+        while offices().await?[0] == actor
+            && !firm.view_if_known(Contract::creditsToFetchCall {}).await?.unwrap_or_default().is_zero()
+        {
             self.send_as_insider(Contract::fetchCreditsCall {}).await?;
         }
         Ok(())

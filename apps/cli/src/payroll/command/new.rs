@@ -182,6 +182,9 @@ pub enum NewCommand {
         /// Keep this key's tokens. Otherwise an employer's spare gets them all when it takes over
         #[arg(long)]
         without_tokens: bool,
+        /// Agree to the spare that the other officer has named, which counts only then
+        #[arg(long, requires = "address", conflicts_with = "without_tokens")]
+        agree: bool,
         #[command(flatten)]
         at: AtFirm,
     },

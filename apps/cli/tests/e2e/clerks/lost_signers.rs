@@ -108,8 +108,9 @@ async fn the_spares_of_both_officers_take_over_the_firm_and_the_employers_tokens
     let officers = format!("--employer {boss} --approver {cfo}");
     let consent = desk.consent("cfo", &officers).await;
     desk.boss(&format!("officers {officers} {consent}")).await.succeeded();
+    desk.run("cfo", &format!("payroll spare {deputy}")).await.failed(5, "--agree");
     desk.run("deputy", "payroll take-over").await.failed(4, "has named");
-    desk.run("cfo", &format!("payroll spare {deputy}")).await.succeeded();
+    desk.boss(&format!("spare {deputy} --agree")).await.succeeded();
 
     for spare in ["heir", "deputy", "heir"] {
         desk.run(spare, "payroll take-over").await.succeeded();

@@ -29,7 +29,9 @@ export function SpareCard({ session, summary, ask, askOfficer }: Props) {
   const name = async (spare: Address | null, signal: AbortSignal) => {
     if (spare) checkSpare(session, spare)
     const choice = { spare, tokens_follow: isEmployer && tokensFollow }
-    await askOfficer('name_spare', choice, { signal }).finally(refresh)
+    const other = await askOfficer('name_spare', choice, { signal }).finally(refresh)
+    if (other)
+      return `${spare} becomes your spare key once ${getAddress(other)} agrees on this page.`
     return spare ? `${spare} is now your spare key.` : 'You have no spare key now.'
   }
   return (
@@ -42,6 +44,9 @@ export function SpareCard({ session, summary, ask, askOfficer }: Props) {
       question={
         <>
           <Failure error={error} />
+          {summary.approver && (
+            <Agreement ask={ask} askOfficer={askOfficer} isEmployer={isEmployer} />
+          )}
           {isEmployer && summary.token && (
             <label class="choice">
               <input
@@ -63,6 +68,33 @@ export function SpareCard({ session, summary, ask, askOfficer }: Props) {
       {data && !named && 'If you lose your key and have no spare, this firm can never pay again. '}
       Whoever has a spare's key can take your place at any time, so name only one of your own.
     </AddressCard>
+  )
+}
+
+type AgreementProps = Pick<Props, 'ask' | 'askOfficer'> & { isEmployer: boolean }
+
+/** The other officer's spare counts only once the visitor agrees. */
+function Agreement({ ask, askOfficer, isEmployer }: AgreementProps) {
+  const { data, refresh } = usePoll(() => ask('waiting_spares', null), 4 * POLL_MS, [ask])
+  const task = useTask<void>()
+  const spare = data?.[isEmployer ? 1 : 0]
+  if (!spare) return null
+  const agree = () =>
+    task.start(async (_, signal) => {
+      await askOfficer('agree_to_spare', spare, { signal }).finally(refresh)
+    })
+  return (
+    <div class="stack">
+      <p>
+        The {isEmployer ? 'second approver' : 'employer'} has named <code>{getAddress(spare)}</code>{' '}
+        as its spare key. Ask them yourself whether that is right: a thief of their key would name
+        one too.
+      </p>
+      <Failure error={task.error} />
+      <button type="button" disabled={task.busy} onClick={agree}>
+        Agree to that spare
+      </button>
+    </div>
   )
 }
 
