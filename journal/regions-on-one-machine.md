@@ -25,3 +25,24 @@ The price is that regions share `spread`'s gaps: `[[replace]]`, `stale` and `fre
 - **One blocking thread reads each device.** Tokio's safe way to watch a descriptor is deprecated.
 
 A test of the scenario's format found that `toml` reads four numbers into an array of three without a word. `round_trip_ms` now counts them.
+
+## What it showed
+
+`payday-far` was scaled down to 60 firms, 1,200 workers in 120 s, 12 slots and a flood of 50 a second, with its links, committees and faults unchanged. Each run had seed 16042 and four cores, in an optimized debug build from before the ledger had witnesses.
+
+| | Links at the nodes' priority (`3eaa5004`) | Links first (`24258822`) |
+|---|---|---|
+| Round trips, p50, for 90, 145 and 240 ms | 187, 251, 358 | 92, 147, 242 |
+| The same, p99 | 1,799, 1,860, 2,690 | 97, 152, 247 |
+| Loss each way, for 0.1%, by about 25,000 probes a link | 0.10, 0.09, 0.10 | 0.11, 0.09, 0.10 |
+| Violations | None | None |
+| Payslip p50 / p99, s | 32 / 56 | 28 / 56 |
+| Cold payslips, old values and inclusion, p99, s | 103, 11, 37 | 103, 14, 27 |
+| Cores kept busy, and the links' part | 3.6, 0.4 | 3.5, 0.5 |
+
+- **The links must not wait for a core.** I had left them at the usual priority, and the probes showed it at once. They now run at the highest, where there is the right to.
+- **Every answer was right** across three regions, with two liars, four silent operators and a killed leader.
+- **Every limit was missed, and these runs cannot say how much of that is distance.** The cores were full even at a tenth of the load, and the report named the benchmark as a bottleneck. I had guessed that faithful links would shorten the waits. They hardly did.
+- A payslip opened about 1 s after its block was final, at the median. So most of its wait was for the ledger. Cold readers alone took over a minute after finality.
+
+`payday-far` has not been run at its full size, nor `[regions]` on real machines.
