@@ -76,5 +76,9 @@ A bare `veilpay ledger` could have fallen back on that when it listens on loopba
 
 ## What failed
 
+The estimate was 350 new lines for 850 that go. It took about 1,250, so the ledger has grown by some 450. Enrolment, the calls, the restore and the messages were all left out of the guess. What has shrunk is the number of rules, and the manual.
+
+A deposed leader whose followers had lost their entries was confirmed by them while it still lacked a block, took itself for an old copy, and halted. It now fetches every block that a follower knows of first. `a_stale_proposal_does_not_stand_in_for_blocks_whose_entries_are_lost` showed that in half of its runs.
+
 A copy that lacks only unmarked blocks cannot show how many of its own were final, so no reorganization may reach back past a start. Applied to replicas, that hung four tests which stop the clock and then reorganize.
 It now holds for lone nodes only. For replicas to be exposed, all three must be taken back to within six blocks of an outage of the witnesses, and somebody must then use the control port, which only tests open.

@@ -1,9 +1,7 @@
 //! Starts and stops a node's tasks.
 
-use std::fs;
-use std::io::ErrorKind::{AlreadyExists, NotADirectory, PermissionDenied};
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -113,7 +111,7 @@ pub(crate) async fn start_on(
     let recover = {
         let args = args.clone();
         move || {
-            make_folder(&args.data).and_then(|()| replica::check_folder(&args))?;
+            store::make_folder(&args.data).and_then(|()| replica::check_folder(&args))?;
             store::recover(&args, genesis, &stop)
         }
     };
@@ -170,13 +168,6 @@ pub(crate) async fn start_on(
         bail!("the ledger stopped before it was ready");
     }
     Ok(ledger)
-}
-
-pub(crate) fn make_folder(folder: &Path) -> anyhow::Result<()> {
-    fs::create_dir_all(folder).map_err(|error| match error.kind() {
-        AlreadyExists | NotADirectory | PermissionDenied => anyhow::Error::from(error).context(BadConfig),
-        _ => error.into(),
-    })
 }
 
 /// A node that runs in this process. Dropping it stops the node.

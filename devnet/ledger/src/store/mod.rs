@@ -13,9 +13,11 @@ mod segments;
 pub mod snapshot;
 
 use std::error::Error;
-use std::io;
+use std::path::Path;
+use std::{fs, io};
 
 use rustix::io::Errno;
+use veilpay_node::BadConfig;
 
 pub use index::{Index, IndexSnapshot};
 pub use keeper::{MustReopen, check_index, keep_indexed, keep_written, wait_for_room};
@@ -61,6 +63,14 @@ impl StoreError {
 }
 
 impl revm::database_interface::DBErrorMarker for StoreError {}
+
+pub fn make_folder(folder: &Path) -> anyhow::Result<()> {
+    use io::ErrorKind::{AlreadyExists, NotADirectory, PermissionDenied};
+    fs::create_dir_all(folder).map_err(|error| match error.kind() {
+        AlreadyExists | NotADirectory | PermissionDenied => anyhow::Error::from(error).context(BadConfig),
+        _ => error.into(),
+    })
+}
 
 /// The next start then rebuilds the index.
 pub fn is_index_damaged(error: &anyhow::Error) -> bool {

@@ -122,7 +122,7 @@ pub async fn run_witness(args: WitnessArgs, stop: CancellationToken) -> anyhow::
         let witness = witness.clone();
         async move || witness.ask(Request { ask: Ask::Look, enrol: None }).await
     };
-    crate::launch::make_folder(&args.data).with_context(|| format!("opening {}", args.data.display()))?;
+    crate::store::make_folder(&args.data).with_context(|| format!("opening {}", args.data.display()))?;
     let readiness = async move || match look().await.map(|answer| answer.record.memory) {
         Ok(Some(_)) => (StatusCode::OK, "ready\n"),
         Ok(None) => (StatusCode::SERVICE_UNAVAILABLE, "empty, until a ledger gives it a mark\n"),
