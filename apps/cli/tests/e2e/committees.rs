@@ -254,6 +254,9 @@ async fn a_change_outlasts_reorganizations_of_its_steps_and_the_key_a_restore_to
 
     let nodes: Vec<_> = net.plan().nodes().map(|node| node.id).collect();
     nodes.iter().for_each(|&id| net.wipe(id).unwrap());
+    // Without its witness, the copy starts as it is, and no restore leaves a mark.
+    fs::remove_dir_all(net.plan().witness_dir()).unwrap();
+    fs::remove_file(backup.join("blocks.witnessed")).unwrap();
     fs::rename(backup, data).unwrap();
     nodes.iter().filter(|&&id| id != NodeId::key(0)).for_each(|&id| net.start(id).unwrap());
     net.wait_ready(NodeId::gateway(0)).await.unwrap();
