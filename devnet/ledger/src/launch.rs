@@ -160,6 +160,8 @@ pub(crate) async fn start_on(
         _ => tasks.spawn(run_alone(node.clone(), interval, args.data.clone())),
     };
 
+    // A node that is refused stops below, and would wait for this handle.
+    drop(chain);
     let supervisor = tokio::spawn(supervise(node.clone(), tasks));
     let ledger =
         Ledger { addr, control_addr, _stop_on_drop: node.shutdown.clone().drop_guard(), node, supervisor };

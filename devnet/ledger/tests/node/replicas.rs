@@ -237,6 +237,8 @@ async fn a_replica_halts_rather_than_join_others_that_lost_its_final_blocks() {
     client.reach("finalized", number).await;
     network.copy_disks().await;
     (0..3).for_each(|seat| network.wipe(seat));
+    // Its own witnesses would refuse another chain.
+    network.panel = crate::panel::Panel::start(&network.site);
     (0..3).for_each(|seat| network.start(seat));
     network.ready().await;
     network.clients[1].reach("finalized", number).await;
