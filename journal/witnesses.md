@@ -80,5 +80,7 @@ The estimate was 350 new lines for 850 that go. It took about 1,250, so the ledg
 
 A deposed leader whose followers had lost their entries was confirmed by them while it still lacked a block, took itself for an old copy, and halted. It now fetches every block that a follower knows of first. `a_stale_proposal_does_not_stand_in_for_blocks_whose_entries_are_lost` showed that in half of its runs.
 
+A reorganization was at first refused if its witnesses had not answered in 10 s. A fault test sent its order to a leader that had just been cut off, which said that just before it would have said that it no longer leads. The order now waits.
+
 A copy that lacks only unmarked blocks cannot show how many of its own were final, so no reorganization may reach back past a start. Applied to replicas, that hung four tests which stop the clock and then reorganize.
 It now holds for lone nodes only. For replicas to be exposed, all three must be taken back to within six blocks of an outage of the witnesses, and somebody must then use the control port, which only tests open.

@@ -155,7 +155,7 @@ impl Producer<'_> {
             let is_due =
                 |(fork, ..): &mut (PendingFork, _, _)| self.inbox.chain.view().head().number() >= fork.last;
             if let Some((fork, fate, reply)) = self.fork.take_if(is_due) {
-                reply.send(self.switch_to(fork, fate)?).ok();
+                reply.send(Ok(self.switch_to(fork, fate)?)).ok();
             }
         }
     }
@@ -189,10 +189,12 @@ impl Producer<'_> {
         }
     }
 
-    /// An order that is valid waits until the chain has grown past the blocks that may be final.
+    /// An order that is valid waits for witnesses, and until the chain has grown past the blocks that may be final.
     fn may_begin(&self, order: &ReorgOrder, view: &View) -> bool {
         let ancestor = view.head().number().saturating_sub(order.depth);
-        self.fork.is_none() && !(view.settled()..self.pinned).contains(&ancestor)
+        self.fork.is_none()
+            && self.witnesses.are_enough()
+            && !(view.settled()..self.pinned).contains(&ancestor)
     }
 
     fn may_seal(&self, view: &View) -> bool {
@@ -360,15 +362,11 @@ impl Producer<'_> {
         pool.reopen();
     }
 
-    /// The inner error leaves the chain as it was.
-    fn switch_to(&mut self, fork: PendingFork, fate: Fate) -> anyhow::Result<anyhow::Result<Reorg>> {
+    fn switch_to(&mut self, fork: PendingFork, fate: Fate) -> anyhow::Result<Reorg> {
         let fork = fork.finish()?;
         let retract = self.witnesses.retract(&self.inbox.chain, fork.blocks[0].number() - 1);
-        let _retraction = match Handle::current().block_on(self.stop.run_until_cancelled(retract)) {
-            Some(Ok(retraction)) => retraction,
-            Some(Err(error)) => return Ok(Err(error)),
-            None => return Err(Deposed.into()),
-        };
+        let _retraction =
+            Handle::current().block_on(self.stop.run_until_cancelled(retract)).ok_or(Deposed)?;
         let mut report = Reorg {
             first: fork.blocks[0].number(),
             replaced: fork.replaced.iter().map(|block| block.hash).collect(),
@@ -393,6 +391,6 @@ impl Producer<'_> {
         self.metrics.reorganized();
         let depth = report.replaced.len();
         tracing::warn!(first = report.first, depth, ?fate, dropped = report.dropped.len(), "reorganized");
-        Ok(Ok(report))
+        Ok(report)
     }
 }

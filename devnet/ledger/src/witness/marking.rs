@@ -20,7 +20,7 @@ use crate::view::View;
 const WITNESSED_FILE: &str = "blocks.witnessed";
 /// A block waits for witnesses that are only late, so that finality keeps its depth however short the interval is.
 const LATE_FOR: Duration = Duration::from_secs(1);
-/// For a reorganization or a restore, which somebody waits for.
+/// For a restore, which somebody waits for.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 const IF_IT_IS_OLD: &str = "Put the newest folder back. If that is lost, move this one away, and make a new one from \
@@ -135,19 +135,15 @@ impl Witnesses {
     }
 
     /// Moves the mark back to `ancestor`, and keeps it there for as long as the result lives.
-    pub async fn retract<'a>(&'a self, chain: &'a Chain, ancestor: u64) -> anyhow::Result<Retraction<'a>> {
+    pub async fn retract<'a>(&'a self, chain: &'a Chain, ancestor: u64) -> Retraction<'a> {
         let (retraction, sequence) = (Retraction(self, chain), chain.view().head().stamp.sequence);
-        let is_held = |state: &State| state.quorum.held().filter(|mark| mark.point.forked_at == sequence);
-        let retract = async {
-            self.when(|state| state.quorum.marked()).await;
-            self.state.send_modify(|state| {
-                (state.ceiling, state.forked_at) = (Some(ancestor), sequence);
-                state.move_mark(&chain.view());
-            });
-            self.when(is_held).await
-        };
-        timeout(PATIENCE, retract).await.ok().context("the witnesses do not answer")?;
-        Ok(retraction)
+        self.when(|state| state.quorum.marked()).await;
+        self.state.send_modify(|state| {
+            (state.ceiling, state.forked_at) = (Some(ancestor), sequence);
+            state.move_mark(&chain.view());
+        });
+        self.when(|state| state.quorum.held().filter(|mark| mark.point.forked_at == sequence)).await;
+        retraction
     }
 
     /// Ends the ledger's epoch for good. `cut` gets the newest mark, and gives the one that is to follow it.
