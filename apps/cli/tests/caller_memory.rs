@@ -340,7 +340,9 @@ async fn no_caller_makes_a_node_hold_more_than_its_limits_or_keeps_another_out()
 
     let (data, address) = (net.plan().dir().join("victim"), net.plan().free_address().unwrap());
     let (listen, room) = (address.to_string(), BUFFERED_MB.to_string());
-    let options = ["--data", data.to_str().unwrap(), "--listen", &listen, "--buffered-mb", &room];
+    let (data, witness) =
+        (data.to_str().unwrap(), format!("--witness-beside={}", data.join("witness").display()));
+    let options = ["--data", data, &witness, "--listen", &listen, "--buffered-mb", &room];
     let ledger = Victim::start("ledger", address, &options);
     let key_node = Victim::in_place_of(&net, NodeId::key(0), "keynode");
     let operator = Victim::in_place_of(&net, NodeId::operator(0), "operator");
