@@ -24,4 +24,5 @@ The protection is that the reader moves no money, that one signature replaces it
 ## What went wrong
 
 Sign-in first asked the WebAssembly module whether an account is a contract, before that had loaded, and no wallet could create a firm. The SDK's `hasKey` answers now.
+An officer's takeover ended with its card, which goes as soon as the spare is the employer, so credits beyond the first twelve stayed behind. The books now finish it whenever they open.
 The first version also forgot the gas that an earlier reader holds. The search for earlier tokens returns it.

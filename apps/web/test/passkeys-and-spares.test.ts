@@ -1,5 +1,8 @@
 /** A wallet that never signs alike twice, and an employer who loses its key. The tests tell one story. */
 
+import { writeFileSync } from 'node:fs'
+import { join } from 'node:path'
+import { tokenAbi } from '@veilpay/sdk'
 import type { Page } from 'playwright-core'
 import type { Address } from 'viem'
 import { expect, test } from 'vitest'
@@ -18,12 +21,13 @@ import {
   turnTo,
   veilpay,
 } from './support/office.ts'
-import { startForFile } from './support/stage.ts'
+import { net, startForFile } from './support/stage.ts'
 import { balancesOn, MONEY, move } from './support/token.ts'
 
 const [boss, spare, signer, friend] = [somebody(), somebody(), somebody(), somebody()]
 const OPEN = 'Open your pay'
 let firm: Address
+let token: Address
 let passkey: Address
 
 async function newBrowser() {
@@ -40,7 +44,7 @@ startForFile()
 test('an employer names a spare key as it creates its firm, and pays a passkey', async () => {
   await giveGas(spare, signer)
   passkey = await deployWallet(signer)
-  const { token } = await veilpay(`fund --key funder.key ${boss.address} --dollars 9000`)
+  token = (await veilpay(`fund --key funder.key ${boss.address} --dollars 9000`)).token
   const { page } = await pageOf(boss)
   firm = await createFirm(page, { 'The token': token, 'A spare key': spare.address })
   await deposit(page, '9000')
@@ -81,13 +85,21 @@ test('another browser takes the place of the first, and can be made to forget it
   await card(page, OPEN).waitFor()
 })
 
-test("the employer's spare takes the firm and its tokens over, and pays", async () => {
+test("the employer's spare takes the firm over with more tokens than one step moves, and pays", async () => {
+  writeFileSync(join(net.dir, 'pay.csv'), `address,bonus\n${passkey},0\n`)
+  for (const month of [2, 3, 4])
+    await veilpay(`payroll pay pay.csv --period 2027-0${month} --yes --payroll ${firm}`, boss)
+  const credits = { address: token, abi: tokenAbi, functionName: 'creditsOf' } as const
+  const args = [boss.address, 0n, 0n] as const
+  const [, count] = await net.walletOf(boss.key).readContract({ ...credits, args })
+  expect(count).toBeGreaterThan(12n)
+
   const page = await enter((await pageOf(spare)).page, firm)
   await press(card(page, 'You are a spare key'), 'Take over')
-  await pay(page, '2027-02', ['address,bonus', `${passkey},0`])
+  await pay(page, '2027-05', ['address,bonus', `${passkey},0`])
   expect(await release(page)).toContain('is paid')
-  await see(card(page, 'Treasury'), '$7,000.00')
-  expect((await veilpay('token balance', spare)).balance).toBe('744.00')
+  await see(card(page, 'Treasury'), '$4,000.00')
+  expect((await veilpay('token balance', spare)).balance).toBe('1860.00')
   await turnTo(page, 'Settings')
   await see(page, 'this firm can never pay again')
 })

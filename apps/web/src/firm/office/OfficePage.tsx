@@ -85,6 +85,13 @@ function Unlocking({ session, ...firm }: Visit) {
 
 function OpenBooks({ office, ask, summary }: Pick<Books, 'office' | 'ask' | 'summary'>) {
   const { session } = office
+  // A spare's takeover may have more credits to fetch. Once only, or a wallet that declines would be asked again and again.
+  const fetching = useTask<null>()
+  const { address: reader } = office.sender.account
+  useEffect(
+    () => fetching.start((_, signal) => office.ask('take_over', { reader }, { signal })),
+    [],
+  )
   const readQuota = () => session.wallet.getQuota({ address: session.firm })
   const quota = usePoll(readQuota, POLL_MS, [session]).data
   const [reloads, setReloads] = useState(0)
@@ -106,7 +113,7 @@ function OpenBooks({ office, ask, summary }: Pick<Books, 'office' | 'ask' | 'sum
   return (
     <>
       {name && <h2>{name}</h2>}
-      <Failure error={people.error ?? runs.error} />
+      <Failure error={people.error ?? runs.error ?? fetching.error} />
       <Tabs
         tabs={{
           Pay: columns(

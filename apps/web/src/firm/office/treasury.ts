@@ -10,6 +10,7 @@ import {
   parseMicros,
   plural,
 } from '../../format.ts'
+import { letReaderOpen } from '../../token/movements.ts'
 import { describePeriod } from '../figures.ts'
 import type { Watch } from '../host.ts'
 import type { Due } from '../types.ts'
@@ -60,8 +61,12 @@ async function depositTokens({ office }: Books, address: Address, entry: Entry, 
     [entry.cents, entry.reference],
     watch,
   )
+  const token = await wallet.verifyToken({ address })
+  const signal = AbortSignal.any([watch.signal ?? [], watch.stop ?? []].flat())
+  // The wallet may have named another reader at the token since, for another firm.
+  if (entry.reference) await letReaderOpen(office.session, { token, signal })
   const { wasDoneBefore } = await wallet.moveTokens({
-    token: await wallet.verifyToken({ address }),
+    token,
     kind: 'wrap',
     to: firm,
     amount,
@@ -69,7 +74,7 @@ async function depositTokens({ office }: Books, address: Address, entry: Entry, 
     keyedBy: entry.reference ? 'firm' : 'nobody',
     reader,
     colleagues,
-    signal: AbortSignal.any([watch.signal ?? [], watch.stop ?? []].flat()),
+    signal,
   })
   const hasTaken = await office.ask('take_deposits', null, watch).catch((cause: unknown) => {
     throw new Error(
