@@ -28,3 +28,5 @@ All three need a slow machine or a fault to fall between two calls. The funding 
 **Cost.** The network answers a few reads that a real client would have hung up on.
 
 **Test.** `a_read_that_a_funding_gives_up_is_a_violation_only_if_the_network_never_answers_it`, in `testing/lab/src/load/funding/tests.rs`. It gives up one read on a working network, and one after the only key node is killed. Exactly the second must be a violation.
+
+**A worse run, after the fix.** The same small payday at `3eaa5004`, with its three cores shared with a compiler, confirmed the cause: its log had reads given up within milliseconds of a funding's failure, for a moved treasury and for a next run. But it also ended with 14,958 `unanswered`, and those were real, since people were still waiting. No plaintext came from 123 to 245 s, while all 13 key nodes trailed the ledger and were not ready. That is [`key-node-never-ready`](key-node-never-ready.md), whose rule `069dd21f` changed afterwards. This run has not been repeated since.
