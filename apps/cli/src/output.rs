@@ -10,6 +10,7 @@ use anyhow::Result;
 use jiff::Timestamp;
 use serde::Serialize;
 use serde_json::{Value, json};
+use veilpay_chain::{Rpc, RpcError, Tag};
 use veilpay_client::AsOf;
 use veilpay_protocol::Address;
 
@@ -18,6 +19,13 @@ static AS_OF: OnceLock<AsOf> = OnceLock::new();
 
 pub fn note_as_of(as_of: AsOf) {
     AS_OF.get_or_init(|| as_of);
+}
+
+/// For a command that reads the ledger alone, and asks no gateway.
+pub async fn note_final_block(rpc: &Rpc) -> Result<(), RpcError> {
+    let block = rpc.header(Tag::Finalized).await?;
+    note_as_of(AsOf { block: block.number, time_s: block.timestamp, final_elsewhere: None });
+    Ok(())
 }
 
 #[derive(Serialize)]

@@ -12,7 +12,12 @@ use veilpay_payroll::Error;
 use veilpay_protocol::abi::Registrar::{nominateCall, registrarKeyCall, roundCall};
 use veilpay_protocol::{Address, Network};
 
-use crate::{exit::Exit, network_arg::NetworkArg, output::Output, parties};
+use crate::{
+    exit::Exit,
+    network_arg::NetworkArg,
+    output::{Output, note_final_block},
+    parties,
+};
 
 const FINALITY_POLL: Duration = Duration::from_millis(250);
 /// Whoever happens to come last also pays for the replacement.
@@ -156,7 +161,11 @@ impl fmt::Display for Granted {
 pub async fn run(command: Command, output: Output) -> Result<()> {
     match command {
         Command::Show(Subject { account, network }) => {
-            output.result(&standing(&connect(&network.read()?, u64::MAX).await?, account).await?)
+            let network = network.read()?;
+            let rpc = Rpc::new(&network.ledger)?;
+            verify_network(&rpc, &network).await?;
+            note_final_block(&rpc).await.map_err(Error::from)?;
+            output.figures(&standing(&Quotas::new(rpc, &network), account).await?)
         }
         Command::Request { subject: Subject { account, network }, timeout } => {
             let quotas = connect(&network.read()?, timeout).await?;
