@@ -19,4 +19,4 @@ So an old firm can finish an unfinished run, and begin one only for a new, named
 
 **What went wrong.** Removing `--first-release` met a new option that named it as a conflict. Each change passed alone, and together every `payroll create` of a debug build panicked until 82940689.
 
-**What is weaker.** The old client judged each input's proof again in the receipt. Today's command line judges it only before sending, and the pages not at all, as was already so in every new firm.
+**What is weaker.** The old client judged each input's proof again in the receipt. The command line and the pages now judge it only before sending, as in every new firm.

@@ -45,7 +45,7 @@ async function play(chain: Chain, answerS: number, timeoutMs?: number) {
   return ended
 }
 
-beforeEach(() => void vi.useFakeTimers())
+beforeEach(() => void vi.useFakeTimers({ loopLimit: 100_000 }))
 afterEach(() => void vi.useRealTimers())
 
 const NEVER_S = 86_400

@@ -65,7 +65,7 @@ async fn a_network_keeps_its_data_across_down_and_up() {
     assert_eq!(veilpay(dir, "up --json").await.json(), first, "a second `up` starts nothing");
     assert_eq!(veilpay(dir, "status --json").await.json()["operators"]["ready"], 4);
     let as_sample = |who: &str| format!("--payroll {payroll} --key .veilpay/sample/{who}.key --json");
-    let payslip = veilpay(dir, &format!("payslip {}", as_sample("ada"))).await.json();
+    let payslip = veilpay(dir, &format!("payslip {}", as_sample("ada"))).await.figures();
 
     let ann = veilpay(dir, "keygen ann.key --address").await.succeeded();
     veilpay(dir, &format!("fund {ann} --max-fee-gwei 0")).await.failed(5, "the cap is 0");
@@ -81,12 +81,12 @@ async fn a_network_keeps_its_data_across_down_and_up() {
 
     let second = veilpay(dir, "up --json --block-ms 200 --pad-scale 0").await.json();
     assert_eq!(second["payroll"], payroll);
-    assert_eq!(veilpay(dir, &format!("payslip {}", as_sample("ada"))).await.json(), payslip);
+    assert_eq!(veilpay(dir, &format!("payslip {}", as_sample("ada"))).await.figures(), payslip);
     let pay =
         format!("payroll pay .veilpay/sample/pay.csv --run 2 --period 2027-02 {}", as_sample("employer"));
     let paid = veilpay(dir, &pay).await;
     assert_eq!((paid.code, paid.stderr.as_str()), (0, ""), "the sample firm has a quota");
-    let next = veilpay(dir, &format!("payslip {}", as_sample("ada"))).await.json();
+    let next = veilpay(dir, &format!("payslip {}", as_sample("ada"))).await.figures();
     assert_eq!(
         (&next["amounts"]["gross"], &next["year_to_date"]["gross"]),
         (&"4550.00".into(), &"9100.00".into())
@@ -182,7 +182,10 @@ async fn no_node_outlives_a_supervisor_that_is_killed() {
 async fn a_network_is_not_started_on_a_ledger_that_lacks_its_contracts() {
     let dir = tempfile::tempdir().unwrap();
     let (dir, _down) = (dir.path(), DownAtTheEnd(dir.path()));
-    fs::remove_dir_all(up_and_down(dir, "").await.join("ledger-00/data")).unwrap();
+    let net = up_and_down(dir, "").await;
+    fs::remove_dir_all(net.join("ledger-00/data")).unwrap();
+    veilpay(dir, "up").await.failed(1, "it is an old copy");
+    fs::remove_dir_all(net.join("witness").canonicalize().unwrap()).unwrap();
     veilpay(dir, "up").await.failed(1, "deployed on another ledger");
     until_no_process_is_left(dir).await;
 }

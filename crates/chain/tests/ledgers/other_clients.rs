@@ -82,6 +82,23 @@ async fn an_account_that_was_given_code_can_still_use_up_a_nonce() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_chain_whose_finality_takes_over_twelve_hours_is_refused_and_one_pause_does_not_count() {
+    let (_anvil, rpc, ..) = anvil::start_with(&[]).await;
+    // A block is final 40 blocks later.
+    let mine = async |blocks: u64, seconds_each: u64| {
+        control(&rpc, "anvil_setBlockTimestampInterval", json!([seconds_each])).await;
+        control(&rpc, "anvil_mine", json!([U64::from(blocks)])).await;
+    };
+    control(&rpc, "evm_setIntervalMining", json!([0])).await;
+    mine(100, 900).await;
+    assert_eq!(rpc.finality_s().await.unwrap(), 10 * 3_600);
+    mine(1, 1_000_000).await;
+    check_fitness(&rpc).await.unwrap();
+    mine(100, 1_170).await;
+    assert!(check_fitness(&rpc).await.unwrap_err().to_string().contains("they take 13 hours"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_chain_that_cannot_host_veilpay_is_told_from_one_that_is_only_busy() {
     let (bench, (_anvil, anvil, ..)) = tokio::join!(Bench::start(), anvil::start_with(&[]));
     check_fitness(&anvil).await.and(check_fitness(&bench.rpc).await).unwrap();

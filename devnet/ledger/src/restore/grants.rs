@@ -154,7 +154,9 @@ mod tests {
 
     #[test]
     fn only_an_app_whose_code_shows_that_it_never_revokes_keeps_its_grants() {
-        for (name, is_kept) in [("Calculator", true), ("Tally", true), ("Payroll", false), ("Proxy", false)] {
+        for (name, is_kept) in
+            [("Calculator", true), ("Tally", true), ("../released/b170554/Payroll", false), ("Proxy", false)]
+        {
             let path = format!("{}/../../contracts/artifacts/{name}.bin", env!("CARGO_MANIFEST_DIR"));
             let code = alloy_primitives::hex::decode(std::fs::read(path).unwrap()).unwrap();
             assert_eq!(never_revokes(&code), is_kept, "{name}");

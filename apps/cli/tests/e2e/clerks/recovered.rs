@@ -35,7 +35,7 @@ async fn a_payslip_of_a_former_key_has_its_year_to_date_in_whatever_order() {
     }
     // The first is nearer to the year's start, and the second to its end.
     let payslips = async |key| {
-        let payslip = async |month| desk.run(key, &format!("payslip --period 2027-{month}")).await.json();
+        let payslip = async |month| desk.run(key, &format!("payslip --period 2027-{month}")).await.figures();
         [payslip("02").await, payslip("04").await]
     };
     let before = payslips("ann").await;

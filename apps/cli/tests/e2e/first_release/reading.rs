@@ -7,9 +7,9 @@ use std::sync::{
 
 use alloy_sol_types::SolCall;
 use serde_json::{Value, json};
-use tokio::task::block_in_place;
-use veilpay_chain::Tag;
-use veilpay_localnet::Options;
+use tokio::{runtime::Handle, task::block_in_place};
+use veilpay_chain::{Rpc, Tag};
+use veilpay_localnet::{Ledger, Options};
 use veilpay_payroll::first_release::contract::Payroll;
 use veilpay_protocol::B256;
 
@@ -18,7 +18,7 @@ use crate::{
     employer::Office,
     proxy::Handling,
     repeats::{calls, held_up, route, run_on},
-    support::network::eventually,
+    support::network::{TestNet, eventually},
 };
 
 #[tokio::test(flavor = "multi_thread")]
@@ -103,6 +103,44 @@ async fn a_grant_that_is_held_up_does_not_outlive_a_revocation() {
     // Whatever the employer sends next comes after the grant, if that can still land.
     office.run("boss", "payroll year 2028").await.succeeded();
     office.run("auditor", "payroll totals --run 1").await.failed(4, "access list");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_auditors_grant_is_not_denied_for_totals_that_a_reorganization_replaced() {
+    let ledger = Ledger::Bundled { nodes: 1, control: true };
+    let net = TestNet::start(Options { ledger, block_ms: 500, ..Options::small() }).await;
+    let office = Office::of_first_release(net).await;
+    office.list_staff(2);
+    office.as_released("boss", "payroll hire hire.csv").await;
+    office.as_released("boss", "payroll pay all.csv --run 1 --period 2027-01 --only 1").await;
+    let dropped = held_up::<Payroll::payFromFileCall>(&office, "boss", "payroll pay all.csv --run 1").await;
+    let kept = held_up::<Payroll::payFromFileCall>(&office, "boss", "payroll pay all.csv --run 1").await;
+    let (rpc, control) =
+        (office.net.rpc().clone(), Rpc::new(office.net.plan().control_url().unwrap()).unwrap());
+    let is_first = AtomicBool::new(true);
+    route(&office, "racing.toml", move |_, params| {
+        if !calls::<Payroll::runOfCall>(params) || !is_first.swap(false, SeqCst) {
+            return Handling::Forward;
+        }
+        let read = async || rpc.request::<Value>("eth_call", json!([params[0], "latest"])).await.unwrap();
+        let read_and_replace = async {
+            let half = read().await;
+            let pay = async |batch: &Value| {
+                drop(rpc.request::<B256>("eth_sendRawTransaction", batch.clone()).await);
+                eventually("the run is paid", async || Some(read().await).filter(|it| *it != half)).await
+            };
+            let totals = pay(&dropped).await;
+            // On a busy machine the first may be final by now, and stay.
+            control.request::<Value>("ledger_reorg", json!([6, "drop", 1])).await.unwrap();
+            pay(&kept).await;
+            totals
+        };
+        Handling::Answer(block_in_place(|| Handle::current().block_on(read_and_replace)))
+    })
+    .await;
+    let grant = format!("payroll grant-auditor {} --run 1", office.party("auditor"));
+    run_on(&office, "racing.toml", "boss", &grant).await.succeeded();
+    assert_eq!(office.run("auditor", "payroll totals --run 1").await.json()["amounts"]["gross"], "2002.00");
 }
 
 #[tokio::test(flavor = "multi_thread")]

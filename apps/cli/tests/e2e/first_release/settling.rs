@@ -1,12 +1,17 @@
 //! An old firm finishes or abandons its run, repays its advances, and takes no other change.
 
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
 use serde_json::{Value, json};
 use veilpay_chain::Tag;
+use veilpay_localnet::Options;
+use veilpay_payroll::first_release::contract::Payroll;
 
 use crate::{
+    anvil::on_anvil,
     employer::Office,
     proxy::Handling,
-    repeats::{route, run_on},
+    repeats::{held_up, route, run_on},
     support::command::veilpay,
 };
 
@@ -44,6 +49,41 @@ async fn an_unfinished_run_is_finished_once_with_its_file_or_abandoned_and_nothi
     }
     boss("pay all.csv --run 2").await.failed(3, "was abandoned");
     assert_eq!(boss("treasury").await.json()["treasury"], "-4004.00");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_of_full_batches_is_finished_once_after_an_outage_and_a_kill_under_ethereums_cap_on_gas() {
+    on_anvil(Options::small(), &["--hardfork", "osaka", "--enable-tx-gas-limit"], async |net| {
+        let office = Office::of_first_release(net).await;
+        office.list_staff(50);
+        office.as_released("boss", "payroll hire hire.csv").await;
+        office.as_released("boss", "payroll pay all.csv --run 1 --period 2027-01 --only 1").await;
+        let (pay, has_sent) = ("payroll pay all.csv --run 1", AtomicBool::new(false));
+        route(&office, "failing.toml", move |method, _| match method {
+            "eth_sendRawTransaction" => {
+                has_sent.store(true, SeqCst);
+                Handling::ForwardThenFail(-32603, "internal error")
+            }
+            "eth_getBalance" if has_sent.load(SeqCst) => {
+                Handling::Fail(-32601, "the method is not available")
+            }
+            _ => Handling::Forward,
+        })
+        .await;
+        run_on(&office, "failing.toml", "boss", pay).await.failed(8, "some workers may be done");
+
+        let late = held_up::<Payroll::payFromFileCall>(&office, "boss", pay).await;
+        let rest = office.run("boss", pay).await.json();
+        let [now, before] = ["now", "before"].map(|it| rest[it].as_u64().unwrap());
+        assert!(now > 0 && before > 1 && now + before == 50, "{rest}");
+        drop(office.net.rpc().request::<Value>("eth_sendRawTransaction", late).await);
+        let taxman = office.party("taxman");
+        for line in [format!("payroll grant-tax {taxman} all.csv"), format!("payroll revoke {taxman}")] {
+            office.run("boss", &line).await.succeeded();
+        }
+        assert_eq!(office.run("boss", "payroll treasury").await.json()["treasury"], "-50050.00");
+    })
+    .await;
 }
 
 /// Ann earns $4,000, of which she has drawn $100 after `runs`. Bob's salary is zero.

@@ -58,6 +58,14 @@ impl Ran {
         serde_json::from_str(&self.succeeded()).unwrap()
     }
 
+    /// Without the block and time as of which they hold, so that two readings can be compared.
+    #[track_caller]
+    pub fn figures(self) -> Value {
+        let mut figures = self.json();
+        figures.as_object_mut().unwrap().retain(|name, _| !name.starts_with("as_of_"));
+        figures
+    }
+
     #[track_caller]
     pub fn failed(self, code: i32, reason: &str) {
         assert!(
