@@ -403,13 +403,13 @@ async fn after_a_stall_old_values_go_by_their_paths_again_though_a_liar_was_quic
     let bench = Bench::start(&[&liar[..], &stall, &restarts].concat()).await;
     let (scene, old) = (&bench.scene, bench.amounts[0]);
     scene.inflict(&liar).await;
-    // A gateway fetches a value if the block that grants it has a checkpoint, or is older than it remembers.
+    // A gateway fetches a value if the block that grants it has a checkpoint, or lies 128 blocks before its start.
     let grant = bench.grant_forever(0).await;
     bench.settle(grant, 0..KEY_NODES).await;
     scene.recorded(old).await;
     scene.inflict(&restarts).await;
     let granted_at = bench.finalized_at(0).await;
-    bench.reach(granted_at + 10, [0]).await;
+    bench.reach(granted_at + 128 + 2, [0]).await;
     scene.heal(&restarts).await;
     let proved = async || {
         join_all((0..KEY_NODES).map(|at| bench.stats(at))).await.iter().map(|it| it.proved).sum::<u64>()
