@@ -9,6 +9,8 @@
 **Cause.** A node began to serve only at a moment when it was within one block of the head. If reading a block takes longer than sealing two, that moment never comes, and nothing is logged. Operators and gateways had the same rule.
 That run's log is gone, so this is the one cause that was found to give such a silence, and not one that was seen there. The first guess, a wait in the registration, was wrong: readiness does not depend on that.
 
+**It also stopped reads.** In a small payday on three overloaded cores, no plaintext came for 120 s while 33,000 reads waited. The first guess was a deadline on votes. The samples showed that all 13 key nodes had stopped serving between 78 and 112 s, when their blocks came very late. They then trailed the head until the load ended, at 241 s, and a node that has fallen behind had to reach the very head again.
+
 **First fix.** The node logged why it could not reach the head. The whole of a key node's sending got the time-out that only its last step had, and a node that cannot read the block to start from says so.
 
 **Tried and undone.** In 261f0dba a node also counted as ready once it came no nearer, within 32 blocks. It could then lack blocks that were there before its start.

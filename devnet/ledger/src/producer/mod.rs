@@ -311,8 +311,9 @@ impl Producer<'_> {
         ahead.extend(vec![block.clone()]).map_err(|_| Deposed)?;
         self.ticks.advance(Instant::now());
         let open = open_block(self.witnesses, &ahead, &self.ticks);
-        let mut next = Self { open, budget: BlockBudget::default(), ..self };
+        let (mut next, sealed_at) = (Self { open, budget: self.budget.renewed(), ..self }, Instant::now());
         next.publish_while_filling_the_next(&ahead, due)?;
+        next.budget.on_published(block.size_bytes(), sealed_at.elapsed());
         next.fork.iter().for_each(|(fork, ..)| fork.sealed(block.clone()));
         next.skip_missed_ticks();
         Ok(next)
@@ -350,7 +351,7 @@ impl Producer<'_> {
         let (now, due) = (Instant::now(), self.ticks.due());
         if now >= if self.open.is_empty() { due } else { self.ticks.grace_ends() } {
             self.ticks.advance(now);
-            if self.open.is_empty() || now > due + MAX_TIMESTAMP_LAG {
+            if self.open.is_empty() || self.budget.is_overfull() || now > due + MAX_TIMESTAMP_LAG {
                 self.reopen(&mut self.inbox.mail.lock().pool, &self.inbox.chain.view());
             }
         }
@@ -358,7 +359,7 @@ impl Producer<'_> {
 
     /// Throws the open block away.
     fn reopen(&mut self, pool: &mut Pool, view: &View) {
-        (self.open, self.budget) = (open_block(self.witnesses, view, &self.ticks), BlockBudget::default());
+        (self.open, self.budget) = (open_block(self.witnesses, view, &self.ticks), self.budget.renewed());
         pool.reopen();
     }
 

@@ -4,11 +4,13 @@
 //! chain until a majority has it on disk, so a change of leader never replaces one.
 
 mod copies;
+mod depot;
 mod election_pause;
 mod forward;
 mod lead;
 mod log_files;
 mod log_store;
+mod parts;
 mod peer;
 mod reach;
 mod rejoin;
@@ -93,6 +95,7 @@ pub struct Replica {
     awaits_a_restore: AtomicBool,
     folder: PathBuf,
     lender: seeding::Lender,
+    depot: depot::Depot,
     fetching: tokio::sync::Mutex<()>,
     shutdown: CancellationToken,
 }
@@ -182,6 +185,7 @@ impl Replica {
             awaits_a_restore: args.data.join(LOST_FILE).try_exists()?.into(),
             folder: args.data.clone(),
             lender,
+            depot: Default::default(),
             fetching,
             shutdown,
         };
@@ -192,9 +196,6 @@ impl Replica {
         self.await_the_restore().await?;
         let logs = self.rejoin().await?;
         *self.heard_of.lock() = Some(logs);
-        for peer in self.peers.0.clone() {
-            tokio::spawn(self.shutdown.clone().run_until_cancelled_owned(peer.try_a_large_call()));
-        }
         if self.inbox.chain().view().head().number() == 0 && self.reach.known().sequence > 0 {
             seeding::seed(self.inbox.chain(), &self.folder, &self.peers.0, &self.shutdown).await?;
         }
@@ -227,6 +228,7 @@ impl Replica {
             ended = self.keep_asking(raft) => ended,
             ended = self.fetch_forgotten_blocks() => ended,
             ended = self.lender.drop_when_idle() => ended,
+            ended = self.depot.drop_when_idle() => ended,
             ended = self.lead(&node, interval) => ended,
             ended = self.keep_level(&node) => ended,
         }

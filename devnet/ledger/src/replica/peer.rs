@@ -1,11 +1,13 @@
 //! Calling another replica.
 
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use alloy_primitives::{Address, B256};
+use anyhow::Context;
 use bytes::Bytes;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
@@ -15,13 +17,15 @@ use openraft::raft::{
 };
 use openraft::type_config::alias::SnapshotOf;
 use openraft::{AnyError, EmptyNode, RaftNetworkFactory, RaftNetworkV2};
-use reqwest::{Client, StatusCode, Url};
+use reqwest::{Body, Client, Url};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::timeout;
 
 use super::copies::Serial;
+use super::depot::Opening;
+use super::parts::{Label, SILENCE, move_parts};
 use super::reach::Reach;
 use super::types::{LogId, Mark, Snapshot, Types, Vote};
 use crate::store::snapshot::Piece;
@@ -29,15 +33,14 @@ use crate::store::snapshot::Piece;
 pub const PATH: &str = "/replica/v1";
 /// For a call that carries little and waits for no disk.
 pub const QUICK: Duration = Duration::from_secs(2);
-/// For a call that carries blocks. A longer wait would delay the return of a link that was cut.
+/// For a call that may wait for a disk. A longer wait would delay the return of a link that was cut.
 pub const BULKY: Duration = Duration::from_secs(5);
 /// A heartbeat that takes longer than this may mean that the leader is heard, but hears nothing.
 const OVERDUE: Duration = Duration::from_millis(200);
 /// The silence that then follows lasts long enough for the others to elect a new one.
 const HEARTBEAT_PATIENCE: Duration = Duration::from_millis(3 * super::ELECTION_TIMEOUT_MS.1);
-/// Just above what nginx takes by default.
-const TRIAL_BYTES: usize = (1 << 20) + 1;
-const SLOWEST_BYTES_PER_S: u64 = 2 << 20;
+/// An entry that is half across is kept for so long while its link is down.
+const RESUME_WITHIN: Duration = Duration::from_secs(30);
 /// Of each kind that clients cause.
 const MAX_CALLS_IN_FLIGHT: usize = 64;
 
@@ -64,6 +67,10 @@ pub enum Request {
     Manifest,
     /// Of the snapshot at this block.
     Piece(u64, Piece),
+    /// Of a larger request. It is answered with nothing until that is whole.
+    Part(Label, usize, Bytes),
+    /// For a part of a reply that began with an [`Opening`], as those to `Blocks` and `Piece` do.
+    PartOf(Label, usize),
 }
 
 /// The engine's own type has no wire format. It is sent with what [`Reach::known`] says.
@@ -96,8 +103,8 @@ pub struct Peer {
     /// For the replicas' own calls, which are few.
     client: Client,
     for_clients: Arc<ClientTraffic>,
-    /// The size of the last call that was too large, whose repeats are not reported.
-    refused_bytes: Arc<AtomicUsize>,
+    /// Its connections do not outlast a silence, after which each dead one would cost another.
+    for_parts: Client,
 }
 
 /// Calls that are made on behalf of clients, each of which holds a connection. They have a pool of their own, so that
@@ -111,17 +118,17 @@ struct ClientTraffic {
 
 impl Peer {
     pub fn new(seat: u64, url: &Url, secret: B256, reach: Arc<Reach>) -> anyhow::Result<Self> {
-        let client = || veilpay_node::http::builder().connect_timeout(QUICK).build();
+        let builder = || veilpay_node::http::builder().connect_timeout(QUICK);
         let [submissions, nonces, copies] = [MAX_CALLS_IN_FLIGHT; 3].map(Semaphore::new);
         Ok(Self {
             seat,
             url: url.join(PATH)?,
             silence: Arc::default(),
-            refused_bytes: Arc::default(),
             reach,
             secret,
-            client: client()?,
-            for_clients: Arc::new(ClientTraffic { client: client()?, submissions, nonces, copies }),
+            client: builder().build()?,
+            for_parts: builder().pool_idle_timeout(SILENCE).build()?,
+            for_clients: Arc::new(ClientTraffic { client: builder().build()?, submissions, nonces, copies }),
         })
     }
 
@@ -137,32 +144,58 @@ impl Peer {
             Request::Copy(..) => (client, Some(copies.acquire().await?)),
             _ => (&self.client, None),
         };
-        Ok(postcard::from_bytes(&self.post(client, postcard::to_stdvec(request)?, patience).await?)?)
+        Ok(postcard::from_bytes(&self.post(client, postcard::to_stdvec(request)?, Some(patience)).await?)?)
     }
 
-    /// So that a proxy's limit on the size of a body is reported now, and not by the first large block.
-    pub async fn try_a_large_call(self) {
-        let Ok(mut ping) = postcard::to_stdvec(&Request::Ping) else { return };
-        ping.resize(TRIAL_BYTES, 0);
-        self.post(&self.client, ping, BULKY).await.ok();
-    }
-
-    async fn post(&self, client: &Client, body: Vec<u8>, patience: Duration) -> anyhow::Result<Bytes> {
-        let bytes = body.len();
-        let timeout = patience + Duration::from_secs(body.len() as u64 / SLOWEST_BYTES_PER_S);
-        let call = client.post(self.url.clone()).bearer_auth(self.secret).timeout(timeout).body(body);
-        let response = call.send().await?;
-        if response.status() == StatusCode::PAYLOAD_TOO_LARGE
-            && self.refused_bytes.swap(bytes, Relaxed) != bytes
-        {
-            tracing::error!(
-                url = %self.url,
-                bytes,
-                "a proxy before this replica refuses large calls (status 413), so a large block stops the chain; \
-                 lift its limit, in nginx with `client_max_body_size 0`"
-            );
+    /// For a request that may be large. Its last part to arrive brings the answer.
+    async fn deliver<T: DeserializeOwned>(&self, request: &Request) -> anyhow::Result<T> {
+        let whole = Bytes::from(postcard::to_stdvec(request)?);
+        let (label, mut answer) = (Label::new(whole.len()), None);
+        if label.parts() == 1 {
+            return Ok(postcard::from_bytes(&self.post(&self.client, whole, Some(BULKY)).await?)?);
         }
-        Ok(response.error_for_status()?.bytes().await?)
+        let send = |part| self.call_for_part(Request::Part(label, part, whole.slice(label.range(part))));
+        let take = |_, reply: Option<Bytes>| {
+            answer = reply;
+            if answer.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
+        move_parts(label, 0..label.parts(), RESUME_WITHIN, send, take).await?;
+        Ok(postcard::from_bytes(&answer.context("it has lost some parts")?)?)
+    }
+
+    /// For a reply that may be large, which is then fetched while `turn` is held. `patience` is for silence.
+    pub async fn fetch<T: DeserializeOwned>(
+        &self,
+        request: &Request,
+        patience: Duration,
+        turn: &Mutex<()>,
+    ) -> anyhow::Result<T> {
+        let Opening { label, first } = self.call(request, patience).await?;
+        let mut parts = BTreeMap::from([(0, first)]);
+        if label.parts() > 1 {
+            let (_turn, ask) = (turn.lock().await, |part| self.call_for_part(Request::PartOf(label, part)));
+            let take = |part, content| {
+                parts.insert(part, content);
+                ControlFlow::Continue(())
+            };
+            move_parts(label, 1..label.parts(), patience, ask, take).await?;
+        }
+        Ok(postcard::from_bytes(&Vec::from_iter(parts.into_values()).concat())?)
+    }
+
+    async fn call_for_part<T: DeserializeOwned>(&self, request: Request) -> anyhow::Result<T> {
+        Ok(postcard::from_bytes(&self.post(&self.for_parts, postcard::to_stdvec(&request)?, None).await?)?)
+    }
+
+    async fn post(
+        &self,
+        client: &Client,
+        body: impl Into<Body>,
+        patience: Option<Duration>,
+    ) -> anyhow::Result<Bytes> {
+        let mut call = client.post(self.url.clone()).bearer_auth(self.secret).body(body).build()?;
+        *call.timeout_mut() = patience;
+        Ok(client.execute(call).await?.error_for_status()?.bytes().await?)
     }
 
     async fn append(
@@ -171,7 +204,7 @@ impl Peer {
     ) -> Result<(Appended, Mark), Unreachable<Types>> {
         drop(self.silence.lock().await);
         if !request.entries.is_empty() {
-            return self.engine_call(Request::Append(request), BULKY).await;
+            return self.deliver(&Request::Append(request)).await.map_err(unreachable);
         }
         let mut heartbeat = pin!(self.engine_call(Request::Append(request), HEARTBEAT_PATIENCE));
         match timeout(OVERDUE, &mut heartbeat).await {
@@ -185,10 +218,12 @@ impl Peer {
         request: Request,
         patience: Duration,
     ) -> Result<T, Unreachable<Types>> {
-        self.call(&request, patience)
-            .await
-            .map_err(|error| Unreachable::new(&AnyError::error(format!("{error:#}"))))
+        self.call(&request, patience).await.map_err(unreachable)
     }
+}
+
+fn unreachable(error: anyhow::Error) -> Unreachable<Types> {
+    Unreachable::new(&AnyError::error(format!("{error:#}")))
 }
 
 impl RaftNetworkV2<Types> for Peer {

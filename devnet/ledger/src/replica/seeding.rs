@@ -14,7 +14,6 @@ use futures::future::select_ok;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -55,6 +54,11 @@ impl Lender {
         Ok(source.context("that snapshot is gone")?.read(piece)?.into())
     }
 
+    /// On a narrow link, one piece may take longer than a snapshot is lent for.
+    pub fn keep(&self) {
+        self.source();
+    }
+
     fn source(&self) -> Option<Arc<Source>> {
         let mut lent = self.0.lock();
         let (source, used_at) = lent.as_mut()?;
@@ -82,8 +86,7 @@ pub async fn seed(
     peers: &[Peer],
     stop: &CancellationToken,
 ) -> anyhow::Result<()> {
-    let asks =
-        (0..).zip(peers).map(|(at, peer)| ask(peer, Request::Manifest).map_ok(move |it| (at, it)).boxed());
+    let asks = (0..).zip(peers).map(|(at, peer)| manifest_of(peer).map_ok(move |it| (at, it)).boxed());
     let first = select_ok(asks).await.ok().map(|(first, _)| first);
     let Some((quickest, _)) = first.filter(|(_, manifest)| is_worth_copying(manifest)) else {
         return Ok(());
@@ -98,14 +101,18 @@ pub async fn seed(
 }
 
 /// A replica that has just started refuses for a moment.
-async fn ask<T: DeserializeOwned>(peer: &Peer, request: Request) -> anyhow::Result<T> {
+async fn ask<T, F: Future<Output = anyhow::Result<T>>>(call: impl Fn() -> F) -> anyhow::Result<T> {
     for _ in 1..TRIES {
-        if let Ok(reply) = peer.call(&request, BULKY).await {
+        if let Ok(reply) = call().await {
             return Ok(reply);
         }
         sleep(RETRY_PAUSE).await;
     }
-    peer.call(&request, BULKY).await
+    call().await
+}
+
+async fn manifest_of(peer: &Peer) -> anyhow::Result<Manifest> {
+    ask(|| peer.call(&Request::Manifest, BULKY)).await
 }
 
 async fn copy_from(
@@ -114,7 +121,7 @@ async fn copy_from(
     folder: &Path,
     stop: &CancellationToken,
 ) -> anyhow::Result<()> {
-    let manifest: Manifest = ask(peer, Request::Manifest).await?;
+    let manifest = manifest_of(peer).await?;
     tracing::info!(source = %peer.url, through = manifest.block, manifest.log_bytes, "copying a snapshot");
     let [log, rows] = manifest.pieces().map(|pieces| {
         let pieces =
@@ -132,10 +139,13 @@ async fn copy_from(
 }
 
 fn download(peer: Peer, block: u64, pieces: Vec<Piece>) -> BoxStream<'static, io::Result<Bytes>> {
+    let turn = Arc::new(tokio::sync::Mutex::new(()));
     let fetch = move |piece| {
-        let peer = peer.clone();
+        let (peer, request, turn) = (peer.clone(), Request::Piece(block, piece), turn.clone());
         // Spawned, so that it goes on while the pieces before it are written.
-        tokio::spawn(async move { ask(&peer, Request::Piece(block, piece)).await.map_err(io::Error::other) })
+        tokio::spawn(
+            async move { ask(|| peer.fetch(&request, BULKY, &turn)).await.map_err(io::Error::other) },
+        )
     };
     stream::iter(pieces).map(fetch).buffered(PIECES_IN_FLIGHT).map(|fetched| fetched?).boxed()
 }

@@ -18,8 +18,8 @@ use super::peer::{Appended, PATH, Request};
 use super::{Replica, transfer};
 use crate::store::StoreError;
 
-/// Several entries, each of which may be a reorganization of full blocks.
-const MAX_REQUEST_BYTES: usize = 1 << 30;
+/// Twice the largest transaction. Entries come in parts.
+const MAX_REQUEST_BYTES: usize = 8 << 20;
 
 pub fn routes<S>(replica: Arc<Replica>) -> Router<S> {
     Router::new().route(PATH, any(call)).with_state(replica)
@@ -49,6 +49,14 @@ async fn call(
 }
 
 async fn answer(replica: Arc<Replica>, request: Request) -> anyhow::Result<Vec<u8>> {
+    let Request::Part(label, part, content) = request else { return answer_whole(replica, request).await };
+    match replica.depot.receive(label, part, &content)? {
+        Some(whole) => encode(Some(answer_whole(replica, postcard::from_bytes(&whole)?).await?)),
+        None => encode(None::<()>),
+    }
+}
+
+async fn answer_whole(replica: Arc<Replica>, request: Request) -> anyhow::Result<Vec<u8>> {
     match request {
         Request::Append(mut request) => {
             for offered in request.prev_log_id.iter().chain(request.entries.iter().map(|it| &it.log_id)) {
@@ -96,11 +104,18 @@ async fn answer(replica: Arc<Replica>, request: Request) -> anyhow::Result<Vec<u
         }
         Request::Piece(block, piece) => {
             let lanes = replica.lanes.clone();
-            lanes.transfers.run(move || encode(replica.lender.piece(block, piece)?)).await?
+            let read = move || encode(replica.depot.offer(encode(replica.lender.piece(block, piece)?)?));
+            lanes.transfers.run(read).await?
         }
         Request::Blocks(have) => {
             let view = replica.inbox.chain().view();
-            encode(replica.lanes.transfers.run(move || transfer::records_after(&view, &have)).await??)
+            let read = move || encode(transfer::records_after(&view, &have)?);
+            encode(replica.depot.offer(replica.lanes.transfers.run(read).await??))
+        }
+        Request::Part(..) => bail!("a part of a part"),
+        Request::PartOf(label, part) => {
+            replica.lender.keep();
+            encode(replica.depot.part(label, part)?)
         }
         Request::Head => encode(replica.head_here().await?),
         Request::Submit(raw) => encode(replica.submit_here(raw).await?),

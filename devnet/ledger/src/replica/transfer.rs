@@ -80,8 +80,10 @@ async fn first_newer_blocks(
     request: &Request,
     head_sequence: u64,
 ) -> anyhow::Result<(usize, Vec<Arc<Block>>)> {
+    // Two copies of a large reply would share the link, and each take twice as long.
+    let turn = tokio::sync::Mutex::new(());
     let ask = async |at: usize| {
-        let records: Vec<Bytes> = sources[at].call(request, PATIENCE).await?;
+        let records: Vec<Bytes> = sources[at].fetch(request, PATIENCE, &turn).await?;
         let blocks = spawn_blocking(move || Block::decode_all(&records)).await??;
         let is_newer = blocks.last().is_some_and(|last| last.stamp.sequence > head_sequence);
         ensure!(is_newer, "{} has no newer blocks on its disk", sources[at].url);

@@ -29,6 +29,8 @@ pub enum Passage {
     OneWay,
     /// Calls arrive, and their replies are held up for this long.
     Slow(Duration),
+    /// Long calls and replies take turns at this rate.
+    BytesPerSecond(u32),
     /// An empty replica can copy this many blocks over this link, as if the callee had written no more.
     BlocksThrough(usize),
     /// Calls that ask for blocks are swallowed.
@@ -45,6 +47,7 @@ pub struct Link {
 struct Shared {
     callee: Client,
     passage: watch::Sender<Passage>,
+    wire: tokio::sync::Mutex<()>,
     swallowed: AtomicUsize,
     callers: Mutex<HashSet<SocketAddr>>,
 }
@@ -58,6 +61,7 @@ impl Link {
         let shared = Arc::new(Shared {
             callee: callee.clone(),
             passage,
+            wire: ().into(),
             swallowed: 0.into(),
             callers: Mutex::default(),
         });
@@ -89,7 +93,8 @@ async fn pass(
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<Bytes, StatusCode> {
-    let (Shared { callee, passage, swallowed, callers }, mut changes) = (&*link, link.passage.subscribe());
+    let (Shared { callee, passage, wire, swallowed, callers }, mut changes) =
+        (&*link, link.passage.subscribe());
     callers.lock().insert(caller);
     let deliver = async {
         let reply = callee.http.post(format!("{}{uri}", callee.url)).headers(headers).body(body.clone());
@@ -106,6 +111,18 @@ async fn pass(
         }
         Passage::Open | Passage::BlocksThrough(_) | Passage::NoBlocks | Passage::NoEntries => deliver.await,
         Passage::Slow(delay) => tokio::join!(deliver, tokio::time::sleep(delay)).0,
+        Passage::BytesPerSecond(rate) => {
+            let carry = async |bytes: usize| {
+                if bytes > 10 * MAX_HEARTBEAT_BYTES {
+                    let _turn = wire.lock().await;
+                    tokio::time::sleep(Duration::from_secs(bytes as u64) / rate).await;
+                }
+            };
+            carry(body.len()).await;
+            let reply = deliver.await;
+            carry(reply.as_ref().map_or(0, Bytes::len)).await;
+            reply
+        }
         Passage::Cut | Passage::OneWay => {
             if matches!(now, Passage::OneWay) {
                 deliver.await;
@@ -119,12 +136,15 @@ async fn pass(
 }
 
 fn withhold_blocks(reply: &[u8], passage: &watch::Sender<Passage>) -> Bytes {
-    let mut records: Vec<Bytes> = postcard::from_bytes(reply).unwrap();
+    // The id and length of the reply, and its first part. These tests' blocks are so small that there is no other.
+    let (id, _, first): (u64, usize, Bytes) = postcard::from_bytes(reply).unwrap();
+    let mut records: Vec<Bytes> = postcard::from_bytes(&first).unwrap();
     passage.send_modify(|passage| {
         if let Passage::BlocksThrough(left) = passage {
             records.truncate(*left);
             *left -= records.len();
         }
     });
-    postcard::to_stdvec(&records).unwrap().into()
+    let first = postcard::to_stdvec(&records).unwrap();
+    postcard::to_stdvec(&(id, first.len(), first)).unwrap().into()
 }

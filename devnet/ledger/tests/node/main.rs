@@ -17,6 +17,7 @@ mod large_blocks;
 mod link;
 mod malformed;
 mod mirrors;
+mod narrow_links;
 mod network;
 mod observer;
 mod old_copies;
