@@ -16,7 +16,7 @@
 |---|---|
 | A: wait 60 s | The lag peaked at 29 blocks. It moves the cliff, and calls one after another still lag by twice the lateness. |
 | A: ask again every second, whatever is open | Not built. A peer that is late for lack of cores would sign everything nine times. |
-| **A: no deadline, and up to eight calls to a peer, each for batches that no open call names** | Chosen. On a virtual clock, a peer that is 9 blocks late adds at most 12. |
+| **A: no deadline, and up to eight calls to a peer, each for batches that no open call names** | Chosen. On a virtual clock, a peer that is 9 blocks late adds at most 12. The lag of `late-fourteenth` was not measured with it. |
 | B: add failures up, in milliseconds | That key node proved 1,727 values, not 240. But once late answers count, one that took 12 s ranks behind 30 forgeries. |
 | **B: rank by failures, and only then by speed** | Chosen |
 | C: wait 4 s | Payslip p99 fell from 11.5 to 9.0 s, and that of old values rose from 14.6 to 21.8. |
@@ -46,7 +46,8 @@ A call without a deadline could wait for ever on a request that a proxy has swal
 | Streams, pings and servers | 15, 20 and 60 s of silence | Kept, since nothing is moving. A stream counts silence by whole messages, so a full one needs 0.6 Mbit/s. |
 | Opening a stream | 2 s for TCP, 15 s in all | Kept. One round trip fits. |
 | Ledger calls: connecting | 2 s, with TLS | **Cured,** by removing it. A silent call was already repeated beside the first. |
-| TLS | A retry for P-384 | **Cured.** rustls ranks groups itself, so servers no longer have that one. With the last row, it had kept a link of 700 ms from opening anything. |
+| TLS | A retry for P-384 | **Cured.** rustls ranks groups itself, so servers no longer have that one. |
+| A payroll command's reads | Its allowance for an outage | **Open.** At 700 ms a payslip now connects, and still fails, three times of three, after 36 s with "the ledger does not have what was asked for". By reading: its calls, one after another, outlast the 8 blocks for which the ledger keeps the state that it reads. `until_found` then asks 25 times more, and by the time that `Native::patiently` would move to a newer block, its deadline has passed. A block that is gone should always get one more try. |
 | Ledger calls: a reply to begin | 2 to 15 s | **Cured** for large transactions, whose upload now has its own time. Otherwise it is silence. |
 | The follower | None on a block. 5 and 15 s on its subscription and its endpoint. | Kept. They only change where it asks. |
 | Getting ready | It had to hold the very newest head. | **Cured:** [key-node-never-ready](bugs/key-node-never-ready.md). |
