@@ -847,6 +847,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`token-reference-is-public`](bugs/token-reference-is-public.md) | Anybody could test a guess of a token's reference. |  | Fixed |
 | [`waiting-tax-is-not-shown`](bugs/waiting-tax-is-not-shown.md) | Tax waited for up to 35 days, and the employer was not told. |  | Fixed |
 | [`year-to-date-runs-backwards`](bugs/year-to-date-runs-backwards.md) | February's year to date was above March's. |  | Fixed |
+| [`repeats-never-finish-on-ethereum`](bugs/repeats-never-finish-on-ethereum.md) | Where finality outlasts the time-out, no repeat of a spend ended it. |  | Partly fixed |
 
 ## Reads
 
@@ -959,6 +960,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [A column is read, or a clerk has said to ignore it](unread-columns.md) | 2027-01-10 | |
 | [A wallet holds its own money](wallets-hold-their-money.md) | 2027-01-10 | |
 | [What an approver sees](what-an-approver-sees.md) | 2027-01-10 | |
+| [Moving blocks in parts](moving-blocks-in-parts.md) | 2027-01-10 | |
 
 ## Measuring
 
@@ -975,6 +977,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [Running 37 processes, and leaving none behind](local-network.md) | 2027-01-04 | |
 | [What the fixes cost on payday's path](what-the-fixes-cost.md) | 2027-01-09 | |
 | [Regions on one machine](regions-on-one-machine.md) | 2027-01-10 | |
+| [Shortening `make test`](shortening-make-test.md) | 2027-01-10 | |
 
 ## Checks and reviews
 
@@ -1005,3 +1008,4 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [Checks of `3e2017c4`, and of the later fixes](checks-of-the-later-fixes.md) | 2027-01-09 | |
 | [Checks of `eb69e842`, and of the fixes to the hardest bugs](checks-of-the-hard-fixes.md) | 2027-01-09 | |
 | [Checks of `8d792a18`, and of the last fixes](checks-of-the-last-fixes.md) | 2027-01-09 | |
+| [Checks of `634ef403`: wallets, spares and witnesses](checks-of-wallets-and-witnesses.md) | 2027-01-10 | |
