@@ -917,6 +917,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [What a restore must void, and what it must bring back](restores.md) | 2027-01-09 | |
 | [What a ledger node can hold in memory](ledger-memory.md) | 2027-01-10 | |
 | [The bundled ledger is final only with witnesses](witnesses.md) | 2027-01-10 | |
+| [Moving blocks in parts](moving-blocks-in-parts.md) | 2027-01-10 | |
 
 ## Contracts and cryptography
 
@@ -960,7 +961,6 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [A column is read, or a clerk has said to ignore it](unread-columns.md) | 2027-01-10 | |
 | [A wallet holds its own money](wallets-hold-their-money.md) | 2027-01-10 | |
 | [What an approver sees](what-an-approver-sees.md) | 2027-01-10 | |
-| [Moving blocks in parts](moving-blocks-in-parts.md) | 2027-01-10 | |
 
 ## Measuring
 
