@@ -77,9 +77,9 @@ def main() -> None:
     arguments, known = parser.parse_args(), scripts()
     if unknown := set(arguments.names).difference(known):
         sys.exit(f"There is no script for: {', '.join(sorted(unknown))}")
-    readme = (CHECKOUT / "README.md").read_text()
-    if not arguments.names and (unlisted := [name for name in known if f"`{name}`" not in readme]):
-        sys.exit(f"The README's known issues lack: {', '.join(unlisted)}")
+    told = (CHECKOUT / "README.md").read_text() + (CHECKOUT / "docs/limits.md").read_text()
+    if not arguments.names and (unlisted := [name for name in known if f"/{name}.md)" not in told]):
+        sys.exit(f"Neither the README's known issues nor the limits link to: {', '.join(unlisted)}")
 
     os.environ.setdefault("VEILPAY_REPO", str(CHECKOUT))
     os.environ.setdefault("VEILPAY_BIN", str(CHECKOUT / "target/debug/veilpay"))
