@@ -978,6 +978,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [What the fixes cost on payday's path](what-the-fixes-cost.md) | 2027-01-09 | |
 | [Regions on one machine](regions-on-one-machine.md) | 2027-01-10 | |
 | [Shortening `make test`](shortening-make-test.md) | 2027-01-10 | |
+| [Payday in tokens, after the record was mended](payday-in-tokens-after-the-record-was-mended.md) | 2027-01-10 | |
 
 ## Checks and reviews
 
@@ -1009,3 +1010,4 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [Checks of `eb69e842`, and of the fixes to the hardest bugs](checks-of-the-hard-fixes.md) | 2027-01-09 | |
 | [Checks of `8d792a18`, and of the last fixes](checks-of-the-last-fixes.md) | 2027-01-09 | |
 | [Checks of `634ef403`: wallets, spares and witnesses](checks-of-wallets-and-witnesses.md) | 2027-01-10 | |
+| [Tests that changed with wallets, witnesses and the end of the first release's payroll](checks-changed-after-45467612.md) | 2027-01-10 | |

@@ -26,6 +26,9 @@ The guess had been that end-to-end tests took 22 of the 29 minutes. The pages' t
 | The fault tests have a stage of their own. Their timing is unchanged. | None. Without it they would now overlap with the pages' tests. |
 | Clippy has its own folder, and the contracts' tests start at once. | Neither holds up a later stage. |
 
+With all of these, a clean clone of `754cc489` took **1,314 s**: 369 to build, 693 for the tests on networks, and 252 for the fault tests. That is one run, and misses the goal.
+Two quick steps failed in it, `test-record` and `test-open-bugs`, and passed by themselves once `b2010ac5` and `fe9f3b0b` had mended them.
+
 ## What failed
 
 `forge lint` compiles without code, and leaves that in forge's cache. `forge test` then ran 3 of 453 tests, and exited 0. The lint now has a cache of its own.
