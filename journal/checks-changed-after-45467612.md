@@ -5,8 +5,6 @@ The changes to `committees::a_change_outlasts…` and to the set-up of `direct::
 
 ## The first release
 
-**Tests that `old` deleted or changed**
-
 Successors were matched by name and by reading the old test, not by planting bugs. GAP and WEAKER mark losses. The old tests are in `aa600c74` (those of upgrading.rs in its parent).
 
 
