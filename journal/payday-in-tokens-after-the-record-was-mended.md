@@ -23,4 +23,7 @@
 - **The runs on 32 cores are far slower than [one without tokens](../results/567860a9/payday-local.json),** and why is not known. The host held the cores back for 407 s in all, and set-up took twice as long, so the machine may be slower. The old commit was not run on 32 cores, so a regression is not ruled out.
 - A follower received 2,440 to 2,600 bytes for each payment, and checkpoints lagged by at most 58 blocks on 16 cores and 14 on 32.
 
-Seed 7906 was not run on 32 cores, for lack of time.
+Seed 7906 ran later on another machine with 32 cores, on the code of `754cc489`, once and without the old commit beside it. It had no violation, ended with code 3, and named the benchmark as a bottleneck.
+Payslips took 8.7 s, statements 9.5, totals 9.4, fundings 58, old values 8.2 and the drain 36. So it too missed its limits.
+
+On that code, `payroll-under-faults 4171 --token` kept all 15 of its checks, with three replicas and witnesses.
