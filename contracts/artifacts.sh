@@ -9,28 +9,29 @@ cd "$(dirname "$0")"
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 fresh=$work/artifacts
-mkdir "$fresh"
+mkdir "$fresh" "$work/compact"
 sources=$(find src lab -name '*.sol' | sort)
+# shellcheck disable=SC2086
+node compact.mjs "$work/compact" $sources &
 # All in one build, since the compiler numbers the immutables anew in each.
 # shellcheck disable=SC2086
 ../.tools/bin/forge build --quiet --ast --no-cache --out "$work/out" $sources
+wait $!
 
 for source in $sources; do
     for name in $(sed -nE 's/^contract ([A-Za-z0-9_]+).*/\1/p' "$source"); do
         node artifact.mjs "$work/out" "$(basename "$source")" "$name" "$fresh"
     done
 done
-# All modules of a firm as one interface.
-node artifact.mjs "$work/out" Firm.sol Firm "$fresh"
-rm "$fresh/Firm.bin"
-for module in "$fresh"/Firm[A-Z]*.abi.json; do rm "$module"; done
+# All modules of a firm as one interface, and the executor's likewise.
+for whole in Firm Executor; do
+    node artifact.mjs "$work/out" $whole.sol $whole "$fresh"
+    rm "$fresh/$whole.bin" "$fresh/$whole"[A-Z]*.abi.json
+done
 
 if [[ ${1:-} == --check ]]; then
-    # Handles, proofs and every existing network depend on the very bytes of these. Only the check
-    # refuses a change, since testing/mutants plants bugs in them.
-    for name in Executor Decryption AppRegistry; do
-        cmp -s {"$fresh",released/b170554}/$name.bin || { echo "$name must stay as it was released" >&2; exit 1; }
-    done
+    # The address of every existing network's registry depends on these very bytes.
+    cmp -s {"$fresh",released/b170554}/AppRegistry.bin || { echo "AppRegistry must stay as it was released" >&2; exit 1; }
     diff -rq "$fresh" artifacts || { echo "Stale artifacts: run contracts/artifacts.sh" >&2; exit 1; }
 else
     rm -f artifacts/*

@@ -20,5 +20,5 @@ const table = model.split('\n## ').find((it) => it.startsWith('Values that contr
 const listed = Array.from(table.matchAll(/contracts\/src\/([\w/]+\.sol)/g), (it) => it[1])
 const publishing = readdirSync('src', { recursive: true })
   .filter((path) => path.endsWith('.sol') && path !== 'Veil.sol')
-  .flatMap((path) => Array.from(read(`src/${path}`).matchAll(/\.makePubliclyDecryptable\(/g), () => path))
+  .flatMap((path) => Array.from(read(`src/${path}`).matchAll(/\.(makePubliclyDecryptable|check)\(/g), () => path))
 assert.deepEqual(listed.sort(), publishing.sort())

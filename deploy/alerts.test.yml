@@ -144,6 +144,40 @@ tests:
         exp_samples:
           - { labels: '{alertname="OperatorQuorumLost"}', value: 1 }
 
+  - name: five key nodes see a swap, a spare that is not ready and a marked seat, and four do not suffice
+    interval: 1m
+    input_series:
+      - { series: 'veilpay_keynode_seats_marked{instance="k0"}', values: 1x40 }
+      - { series: 'veilpay_keynode_seats_marked{instance="k1"}', values: 1x40 }
+      - { series: 'veilpay_keynode_seats_marked{instance="k2"}', values: 1x40 }
+      - { series: 'veilpay_keynode_seats_marked{instance="k3"}', values: 1x40 }
+      - { series: 'veilpay_keynode_seats_marked{instance="k4"}', values: 0x14 1x25 }
+      - { series: 'veilpay_keynode_seats_reseated_total{instance="k0"}', values: 0 1x39 }
+      - { series: 'veilpay_keynode_seats_reseated_total{instance="k1"}', values: 0 1x39 }
+      - { series: 'veilpay_keynode_seats_reseated_total{instance="k2"}', values: 0 1x39 }
+      - { series: 'veilpay_keynode_seats_reseated_total{instance="k3"}', values: 0 1x39 }
+      - { series: 'veilpay_keynode_seats_reseated_total{instance="k4"}', values: 0x14 1x25 }
+      - { series: 'veilpay_keynode_spares{instance="k0"}', values: 1x40 }
+      - { series: 'veilpay_keynode_spares{instance="k1"}', values: 1x40 }
+      - { series: 'veilpay_keynode_spares{instance="k2"}', values: 1x40 }
+      - { series: 'veilpay_keynode_spares{instance="k3"}', values: 1x40 }
+      - { series: 'veilpay_keynode_spares{instance="k4"}', values: 1x40 }
+      - { series: 'veilpay_keynode_spares_ready{instance="k0"}', values: 0x40 }
+      - { series: 'veilpay_keynode_spares_ready{instance="k1"}', values: 0x40 }
+      - { series: 'veilpay_keynode_spares_ready{instance="k2"}', values: 0x40 }
+      - { series: 'veilpay_keynode_spares_ready{instance="k3"}', values: 0x40 }
+      - { series: 'veilpay_keynode_spares_ready{instance="k4"}', values: 1x14 0x25 }
+    promql_expr_test:
+      - expr: &of_spares count by (alertname) (ALERTS{alertstate="firing", alertname=~".*(Seat|Spare).*"})
+        eval_time: 14m
+        exp_samples: []
+      - expr: *of_spares
+        eval_time: 26m
+        exp_samples:
+          - { labels: '{alertname="OperatorSeatMarked"}', value: 1 }
+          - { labels: '{alertname="SeatPassedToSpare"}', value: 1 }
+          - { labels: '{alertname="SpareNotReady"}', value: 1 }
+
   - name: operators are ready, and have no workers
     interval: 1m
     input_series:
@@ -256,7 +290,7 @@ tests:
       - { series: 'veilpay_operator_running_jobs{instance="o"}', values: 0x40 }
       - { series: 'veilpay_operator_backfilling{instance="o"}', values: 1x40 }
       - { series: 'veilpay_operator_recorded_through{instance="o"}', values: 90x40 }
-      - { series: 'veilpay_keynode_shed_total{instance="k"}', values: 0+1x40 }
+      - { series: 'veilpay_gateway_rate_limited_total{instance="g"}', values: 0+1x40 }
     promql_expr_test:
       - expr: *firing
         eval_time: 35m
@@ -264,7 +298,7 @@ tests:
           - { labels: '{alertname="OperatorBacklog"}', value: 1 }
           - { labels: '{alertname="OperatorStalled"}', value: 1 }
           - { labels: '{alertname="OperatorBackfillStalled"}', value: 1 }
-          - { labels: '{alertname="KeyNodeShedding"}', value: 1 }
+          - { labels: '{alertname="GatewayRefusing"}', value: 1 }
           - { labels: '{alertname="CheckpointsLagging"}', value: 1 }
 
   - name: an operator that is idle, runs a job or works off its backlog is not stalled

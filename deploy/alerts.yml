@@ -63,6 +63,24 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} reaches {{ $value }} key nodes that are ready, and needs 9. `veilpay status` names the others."
+      - alert: OperatorSeatMarked
+        # Five key nodes are more than may be bad. A ready spare would have taken the seat within seconds.
+        expr: count(veilpay_keynode_seats_marked > 0) >= 5
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: An operator is absent or lies, and no spare has taken its seat. `veilpay status` names it.
+      - alert: SeatPassedToSpare
+        expr: count(increase(veilpay_keynode_seats_reseated_total[30m]) > 0) >= 5
+        labels: { severity: ticket }
+        annotations:
+          summary: An operator has lost its seat to a spare. Mend it or admit another spare; `veilpay committee show` lists them.
+      - alert: SpareNotReady
+        expr: count(veilpay_keynode_spares_ready < veilpay_keynode_spares) >= 5
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: A spare could not take a seat. `veilpay status` names it.
       - alert: NodeDown
         expr: up{job="veilpay"} == 0
         for: 2m
@@ -148,13 +166,13 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} votes, but gets no further with the past. Check that its ledger endpoint serves old blocks."
-      - alert: KeyNodeShedding
+      - alert: GatewayRefusing
         # Anyone can fill the room for best effort, so this alone is no reason to wake someone.
-        expr: increase(veilpay_keynode_shed_total[5m]) > 0
+        expr: increase(veilpay_gateway_rate_limited_total[5m]) > 0
         for: 15m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} keeps dropping requests to make room. Gateways ask again, so readers only wait longer."
+          summary: "{{ $labels.instance }} keeps sending readers away. They ask again, and so only wait longer."
       - alert: CheckpointsLagging
         expr: max(veilpay_operator_finalized) - max(veilpay_operator_recorded_through) > 120
         for: 5m

@@ -174,7 +174,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`pruned-dealings`](bugs/pruned-dealings.md) | A ledger that pruned old receipts took the key with them. |  | Fixed |
 | [`rehired-before-final`](bugs/rehired-before-final.md) | The page said "Hired" of a returning worker before that was final. |  | Fixed |
 | [`rejected-on-a-gateways-word`](bugs/rejected-on-a-gateways-word.md) | The network's page said that a good input counts as zero, because a gateway said so. |  | Fixed |
-| [`replays-at-an-operator`](bugs/replays-at-an-operator.md) | A bad gateway can have served payslips computed ahead of new ones at an operator that returns. |  | Fixed |
+| [`replays-at-an-operator`](bugs/replays-at-an-operator.md) | A bad gateway can have served payslips computed ahead of new ones at an operator that returns. |  | Partly fixed |
 | [`resumed-hire-forgets-its-first-batch`](bugs/resumed-hire-forgets-its-first-batch.md) | A resumed hire ended well although a reorganization had dropped its first batch. | C18 | Fixed |
 | [`rest-of-another-run`](bugs/rest-of-another-run.md) | With two abandoned runs, "the rest" was paid for the wrong one. |  | Fixed |
 | [`restart-in-a-rush`](bugs/restart-in-a-rush.md) | An operator that restarts in a long rush takes over a minute to vote. |  | Fixed |
@@ -616,7 +616,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`funding-never-expires`](bugs/funding-never-expires.md) | anyone could finish a stopped funding at any later time. |  | Fixed |
 | [`gate-goes-by-arrival`](bugs/gate-goes-by-arrival.md) | reads collapsed when a gateway or its ledger was the bottleneck. |  | Fixed |
 | [`gateway-gas-drain`](bugs/gateway-gas-drain.md) | a stranger who stays halves a gateway's balance in a week. |  | Open |
-| [`gateway-publishes-direct-reads`](bugs/gateway-publishes-direct-reads.md) | a gateway can put a direct request on the ledger. |  | Open |
+| [`gateway-publishes-direct-reads`](bugs/gateway-publishes-direct-reads.md) | A gateway could put a direct request on the ledger. |  | Fixed |
 | [`given-up-restore-halts-the-next`](bugs/given-up-restore-halts-the-next.md) | a certificate of an abandoned restore halted the next. |  | Fixed |
 | [`handover-frees-a-deposits-reference`](bugs/handover-frees-a-deposits-reference.md) | a former officer's reference took another amount. | Y7 | Fixed |
 | [`handover-to-a-wallet-keeps-a-withdrawal`](bugs/handover-to-a-wallet-keeps-a-withdrawal.md) | a handover said that a withdrawal was called off, and the next pay sent it. | C2 | Fixed |
@@ -848,24 +848,31 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`waiting-tax-is-not-shown`](bugs/waiting-tax-is-not-shown.md) | Tax waited for up to 35 days, and the employer was not told. |  | Fixed |
 | [`year-to-date-runs-backwards`](bugs/year-to-date-runs-backwards.md) | February's year to date was above March's. |  | Fixed |
 | [`repeats-never-finish-on-ethereum`](bugs/repeats-never-finish-on-ethereum.md) | Where finality outlasts the time-out, no repeat of a spend ended it. |  | Partly fixed |
+| [`restore-wakes-a-spare`](bugs/restore-wakes-a-spare.md) | A spare that was replaced after the backup took the firm. | Y30 | Fixed |
+| [`old-reader-finishes-a-lapsed-funding`](bugs/old-reader-finishes-a-lapsed-funding.md) | A wallet's leaked reader could finish a funding whose hour had passed. |  | Fixed |
+| [`repeated-terms-says-not-sent`](bugs/repeated-terms-says-not-sent.md) | Under a second approver, a repeated `terms` that had taken effect said "not sent". |  | Fixed |
+| [`reused-reference-blames-the-amount`](bugs/reused-reference-blames-the-amount.md) | After a takeover, a repeated withdrawal was refused as "another amount". |  | Fixed |
+| [`dated-salaries-out-of-order`](bugs/dated-salaries-out-of-order.md) | A late period was paid at a later salary, and a second dated raise dropped the first. | Y33 | Fixed |
+| [`standby-gives-the-lead-back`](bugs/standby-gives-the-lead-back.md) | A standby that had just taken over yielded to the leader that woke. |  | Fixed |
 
 ## Reads
 
 | Entry | Date | Superseded? |
 |---|---|---|
+| [Only gateways wait](only-gateways-wait.md) | 2027-01-10 | |
 | [A benchmark for a national payday](a-benchmark-for-a-national-payday.md) | 2027-01-08 | |
 | [Rehearsing payday](rehearsing-payday.md) | 2027-01-08 | |
 | [Five slow key nodes](slow-key-nodes.md) | 2027-01-08 | |
 | [One gateway at a national payday's rates](one-gateway-at-national-rates.md) | 2027-01-08 | |
 | [What a late reader costs](late-readers.md) | 2027-01-08 | |
 | [Cheaper gateways](cheaper-gateways.md) | 2027-01-08 | |
-| [Reads without votes: lists and paths](lists-and-paths.md) | 2027-01-08 | |
+| [Reads without votes: lists and paths](lists-and-paths.md) | 2027-01-08 | Its lists of all granted values are superseded by [only-gateways-wait](only-gateways-wait.md) |
 | [Old values behind statements, and what a key node costs](statements-apart.md) | 2027-01-08 | |
 | [A quarter of payday, and two more ways to collapse](a-quarter-of-payday.md) | 2027-01-05 | |
 | [A benchmark for the whole payday](a-benchmark-for-the-whole-payday.md) | 2027-01-08 | |
 | [The benchmark on the new payroll](the-benchmark-on-the-new-payroll.md) | 2027-01-08 | |
 | [A gateway that finishes before it begins](gate.md) | 2027-01-05 | |
-| [Reads that wait without asking again](reads-that-cannot-collapse.md) | 2027-01-05 | Its account of overload is superseded by [gate](gate.md) and [a-quarter-of-payday](a-quarter-of-payday.md) |
+| [Reads that wait without asking again](reads-that-cannot-collapse.md) | 2027-01-05 | Superseded by [only-gateways-wait](only-gateways-wait.md) |
 | [Attacking the read path](attacking-the-read-path.md) | 2027-01-05 | |
 | [One proof for a request](one-proof.md) | 2027-01-04 | |
 | [A payslip in seven calls, and pages that do not age](cheap-payslips.md) | 2027-01-04 | |
@@ -875,6 +882,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [Gateways and the client](gateways.md) | 2027-01-04 | Superseded by [hedged-reads](hedged-reads.md), and then by [reads-that-cannot-collapse](reads-that-cannot-collapse.md) |
 | [Key nodes: nothing left to do after finality](key-nodes.md) | 2027-01-04 | Its polls and queues are superseded by [reads-that-cannot-collapse](reads-that-cannot-collapse.md) |
 | [A backlog whose readers leave](readers-who-leave.md) | 2027-01-09 | |
+| [One permit for an hour of reads](sessions.md) | 2027-01-10 | |
 
 ## Operators
 
@@ -898,6 +906,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [Overhead, and the highest rate of one machine](overhead.md) | 2027-01-04 | |
 | [Calling the roll](calling-the-roll.md) | 2027-01-10 | |
 | [A late answer is still an answer](late-answers.md) | 2027-01-10 | |
+| [Spares take the seats of absent and lying operators](spares.md) | 2027-01-10 | |
 
 ## The ledger
 
@@ -918,6 +927,8 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [What a ledger node can hold in memory](ledger-memory.md) | 2027-01-10 | |
 | [The bundled ledger is final only with witnesses](witnesses.md) | 2027-01-10 | |
 | [Moving blocks in parts](moving-blocks-in-parts.md) | 2027-01-10 | |
+| [A starved leader hands over](starved-leader.md) | 2027-01-10 | |
+| [A block in one round trip](one-round-trip.md) | 2027-01-10 | |
 
 ## Contracts and cryptography
 
@@ -961,6 +972,12 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [A column is read, or a clerk has said to ignore it](unread-columns.md) | 2027-01-10 | |
 | [A wallet holds its own money](wallets-hold-their-money.md) | 2027-01-10 | |
 | [What an approver sees](what-an-approver-sees.md) | 2027-01-10 | |
+| [A second executor](a-second-executor.md) | 2027-01-10 | |
+| [One proof for a table's inputs](one-proof-for-a-table.md) | 2027-01-10 | |
+| [Pay dates and a firm's history](pay-dates-and-history.md) | 2027-01-10 | |
+| [Every payment is a table's row](pay-on-tables.md) | 2027-01-10 | |
+| [Staff numbers, rosters and dated raises](staff-numbers-and-rosters.md) | 2027-01-10 | |
+| [Paying and reading in few round trips](paying-in-few-round-trips.md) | 2027-01-10 | |
 
 ## Measuring
 
@@ -979,6 +996,8 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [Regions on one machine](regions-on-one-machine.md) | 2027-01-10 | |
 | [Shortening `make test`](shortening-make-test.md) | 2027-01-10 | |
 | [Payday in tokens, after the record was mended](payday-in-tokens-after-the-record-was-mended.md) | 2027-01-10 | |
+| [A national payday on tables](national-on-tables.md) | 2027-01-10 | |
+| [`payday-local` on tables, in turn with `45467612`](payday-on-tables-in-turn.md) | 2027-01-10 | |
 
 ## Checks and reviews
 
@@ -1011,3 +1030,5 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [Checks of `8d792a18`, and of the last fixes](checks-of-the-last-fixes.md) | 2027-01-09 | |
 | [Checks of `634ef403`: wallets, spares and witnesses](checks-of-wallets-and-witnesses.md) | 2027-01-10 | |
 | [Tests that changed with wallets, witnesses and the end of the first release's payroll](checks-changed-after-45467612.md) | 2027-01-10 | |
+| [Tests that changed with tables, permits and spares](checks-changed-for-tables-and-permits.md) | 2027-01-10 | |
+| [An independent check of tables, permits, spares and rosters](checks-of-tables-and-permits.md) | 2027-01-10 | |

@@ -1,5 +1,7 @@
 # Calling the roll
 
+[A second roll call](spares.md) has replaced this one.
+
 **The problem.** `status`, the Network page and the alert [counted liars](bugs/status-counts-liars.md). Only key nodes see whose votes arrive and agree, so the count must come from them. It must hold when there is no quorum, since that is when it matters, and on an idle network, since a payroll is idle on most days.
 
 | Option | Verdict |

@@ -151,7 +151,7 @@ Successors were matched by name and by reading the old test, not by planting bug
 | `a_change_of_salary_that_is_cut_off_after_any_transaction_leaves_the_debt_to_be_repaid` | `each_action_that_is_killed_and_repeated_is_done_once` (firms/interruptions.rs), `test_anUnprovedCutStopsARequestMakesNoNetPayNegativeAndErasesNothing` (payroll/Debts.t.sol) |
 | `a_change_of_salary_that_is_cut_off_says_that_its_outcome_is_unknown` | `a_pay_that_loses_the_ledger_after_any_transaction_never_says_that_nothing_happened` (clerks/attacks.rs), `each_action_that_is_killed_and_repeated_is_done_once` (firms/interruptions.rs) |
 | `terms_can_be_changed_after_a_worker_came_back_without_credit` | Same name, in apps/payroll-client/tests/firms/terms.rs |
-| `an_employer_cannot_read_an_advance_from_a_pay_that_costs_it_nothing` | `test_aRunsBooksAreTheSameHandlesWhateverWasAdvanced` (payroll/Debts.t.sol), `no_transaction_or_event_of_a_month_depends_on_its_amounts` (clerks/lookalikes.rs) |
+| `an_employer_cannot_read_an_advance_from_a_pay_that_costs_it_nothing` | `test_aRunsBooksHaveTheSameLimbsWhateverWasAdvanced` (payroll/Debts.t.sol), `no_transaction_or_event_of_a_month_depends_on_its_amounts` (clerks/lookalikes.rs) |
 | `an_advance_is_settled_with_the_signatures_of_twenty_seven_key_nodes` | Same name, in apps/cli/tests/e2e/payday.rs |
 | `a_new_limit_and_a_dismissal_land_although_an_advance_settles_after_their_gas_was_estimated` | Same name, in apps/cli/tests/e2e/repeats.rs |
 | `no_client_can_make_a_net_pay_negative_and_have_the_debt_count_as_repaid` | `test_anUnprovedCutStopsARequestMakesNoNetPayNegativeAndErasesNothing` (payroll/Debts.t.sol), `testFuzz_everyAdvanceLeavesTheTreasuryOnceAndNoNetPayIsNegative` (payroll/Debts.t.sol) |
@@ -235,7 +235,7 @@ Successors were matched by name and by reading the old test, not by planting bug
 |---|---|
 | `test_aDismissedWorkersAdvanceIsChargedToTheTreasury` | `test_aDismissalChargesAndShowsTheDebtWhichMustBeClosedOnceBeforeANewHire` (payroll/Debts.t.sol) |
 | `test_theEmployerReadsWhatIsOwedOnlyOnceTheWorkerHasLeft` | `test_aDismissalChargesAndShowsTheDebtWhichMustBeClosedOnceBeforeANewHire` (payroll/Debts.t.sol) |
-| `test_aRunsBooksAreTheSameWhateverWasAdvanced` | `test_aRunsBooksAreTheSameHandlesWhateverWasAdvanced` (payroll/Debts.t.sol) |
+| `test_aRunsBooksAreTheSameWhateverWasAdvanced` | `test_aRunsBooksHaveTheSameLimbsWhateverWasAdvanced` (payroll/Debts.t.sol) |
 | `test_aDebtDoesNotShowTheAdvancesThatMadeIt` | Same name, in contracts/test/payroll/Debts.t.sol |
 | `testFuzz_everyAdvanceLeavesTheTreasuryExactlyOnce` | `testFuzz_everyAdvanceLeavesTheTreasuryOnceAndNoNetPayIsNegative` (payroll/Debts.t.sol) |
 | `test_aDebtIsRepaidInTheInstalmentsThatTheEmployerSchedules` | Same name, in contracts/test/payroll/Debts.t.sol |

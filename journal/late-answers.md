@@ -57,3 +57,10 @@ A call without a deadline could wait for ever on a request that a proxy has swal
 | The TypeScript SDK: a ledger call | viem's 10 s | Kept. The caller can raise it. |
 | `status`, the registrar, the pages' polls | 4 to 240 s | Kept. A person waits, and is told. |
 | The ledger's replicas | 5 and 15 s for a whole transfer | **Cured:** [moving blocks in parts](moving-blocks-in-parts.md). |
+
+## Two later changes
+
+| Change | Result |
+|---|---|
+| A wiped operator reads headers ahead, up to 1,024 in two round trips. Each is checked as its successor's parent. The reading doubles from 8, and stays short where blocks are full. | With its ledger 80 ms away, it was complete 2.9 s after skipping 2,423 nearly empty blocks. That is 840 a second, with the doubling and its start included, where a study had measured 42. One run, with a debug build and a delaying proxy. The aim of 2,000 was not shown. |
+| A block that is missing is given up after 5 s and five tries, where it always had 25. | At 700 ms a command should now move to a newer block within its 15 s. That is held on a virtual clock, and no payslip has been opened over such a link. |

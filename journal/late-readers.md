@@ -1,6 +1,6 @@
 # What a late reader costs
 
-2027-01-08. [docs/reads.md](../docs/reads.md#two-bad-gateways-cost-a-quick-read-06-s) has the rules.
+2027-01-08. [docs/readers.md](../docs/readers.md#two-bad-gateways-cost-a-quick-read-06-s) has the rules.
 
 ## The problem
 

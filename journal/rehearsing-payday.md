@@ -148,7 +148,7 @@ An account sent its next transaction only when the last was answered. A large fi
 The benchmark's employers now send each batch when it is due (`6cdccb46`). The shipped clerk still waits for each answer: a batch that a kill leaves behind a gap in the nonces could land after a later reversal.
 Operators now take a large block in by slices. **Was the round trip the whole cause, or is the leader's producer next?**
 
-**The producer.** [This run](../results/national.json) had the programs of `4ace229e`, and some slower Zen 4 hosts. Payslips took 23.9 s, statements 26.9 and inclusion 13.2. The rest held, with no violation.
+**The producer.** [This run](../results/rehearsals/national-4ace229e.json) had the programs of `4ace229e`, and some slower Zen 4 hosts. Payslips took 23.9 s, statements 26.9 and inclusion 13.2. The rest held, with no violation.
 The leader lost up to 42% of its machine, and the backlog now stood in its pool. One firm got nothing for about ten seconds, and then five to nine batches a second where it owed ten. Two rules against hostile senders fit that:
 
 - One overrun made a sender slow, and a slow sender runs only when nobody waits. The leader counted five overruns at the peak, and two in the fourth run, which I had overlooked. A thread's time here seems to include the host's pauses.

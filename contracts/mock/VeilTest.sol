@@ -3,6 +3,8 @@ pragma solidity ^0.8.28;
 
 import {Checkpoints} from "../src/Checkpoints.sol";
 import {Committees} from "../src/Committees.sol";
+import {Decryption} from "../src/Decryption.sol";
+import {ExecutorRuns, ExecutorViews} from "../src/Executor.sol";
 import {eint} from "../src/Veil.sol";
 import {Proxy} from "../src/upgrades/Proxy.sol";
 import {Releases} from "../src/upgrades/Releases.sol";
@@ -41,6 +43,20 @@ abstract contract VeilTest is Network {
     {
         require(uint256(value) >> 8 * uint256(limbs) == 0, "the value does not fit its limbs");
         return _encrypt(value, limbs, app, sender);
+    }
+
+    /// @notice A table's inputs, row by row and then the footer's, each in its number of limbs.
+    function encryptBatch(
+        uint256[] memory values,
+        uint8[] memory limbs,
+        address app,
+        address sender
+    ) internal returns (bytes memory) {
+        require(values.length == limbs.length, "each value needs its limbs");
+        for (uint256 i; i < values.length; ++i) {
+            require(values[i] >> 8 * uint256(limbs[i]) == 0, "a value does not fit its limbs");
+        }
+        return _encryptBatch(values, limbs, app, sender, true);
     }
 
     /// @notice Fails the test unless `reader` is allowed.
@@ -83,14 +99,25 @@ abstract contract VeilTest is Network {
 
     /// @dev From source, since an author's project has no artifacts.
     function _deployCommittees() internal override returns (Committees, Checkpoints) {
-        address[] memory codes = new address[](2);
-        (codes[0], codes[1]) = (address(new Committees()), address(new Checkpoints()));
+        (bytes32[] memory list, address[] memory codes) = (new bytes32[](4), new address[](4));
+        (list[0], codes[0]) = ("committees", address(new Committees()));
+        (list[1], codes[1]) = ("checkpoints", address(new Checkpoints()));
+        (list[2], codes[2]) = ("executor", _deployExecutorsCode());
+        (list[3], codes[3]) = ("decryption", address(new Decryption()));
         bytes memory founders = abi.encode(_founders());
-        Releases names = new Releases(_listOf("committees", "checkpoints"), codes, founders);
+        Releases names = new Releases(list, codes, founders);
         return (
             Committees(address(new Proxy{salt: 0}(address(0), names, "committees", founders))),
             Checkpoints(address(new Proxy(address(0), names, "checkpoints", abi.encode(0))))
         );
+    }
+
+    function _deployExecutorsCode() private returns (address last) {
+        bytes memory code = bytes.concat(type(ExecutorViews).creationCode, bytes32(0));
+        assembly ("memory-safe") {
+            last := create2(0, add(code, 32), mload(code), 0)
+        }
+        return address(new ExecutorRuns(keccak256(code)));
     }
 
     function _bind(bytes[] memory inputs, uint8 limbs, address app, address sender)

@@ -6,7 +6,9 @@ pragma solidity ^0.8.28;
 /// number, parent and time beside the results. Some ledger clients answer a call at a replaced
 /// block's hash from its replacement, and only the EVM itself can tell.
 contract CallProbe {
-    constructor(address target, bytes[] memory calls) {
+    /// @param successor Is called in the target's place, if it exists in this block.
+    constructor(address target, bytes[] memory calls, address successor) {
+        if (successor.code.length != 0) target = successor;
         for (uint256 i; i < calls.length; ++i) {
             (bool succeeded, bytes memory result) = target.staticcall(calls[i]);
             require(succeeded);

@@ -65,7 +65,7 @@ contract Checkpoints is Upgradeable {
     }
 
     /// @notice Makes the founding contract's roots of these batches count for good. Anyone may, until
-    /// the first change of operators. After that, retired founders could record anything there.
+    /// the first change or swap of operators. After that, retired founders could record anything there.
     function carry(uint64[] calldata batches) external {
         require(_doFoundersSit(), FoundersLeft());
         for (uint256 i; i < batches.length; ++i) {
@@ -123,6 +123,6 @@ contract Checkpoints is Upgradeable {
 
     function _doFoundersSit() private view returns (bool) {
         (uint32 epoch,) = committees.epochs();
-        return epoch == 0;
+        return epoch == 0 && committees.swaps() == 0;
     }
 }

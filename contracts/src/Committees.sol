@@ -2,6 +2,7 @@
 pragma solidity ^0.8.28;
 
 import {Handovers} from "./committees/Handovers.sol";
+import {Spares} from "./committees/Spares.sol";
 import {Restores} from "./lib/Restores.sol";
 import {Releases} from "./upgrades/Releases.sol";
 import {Upgradeable} from "./upgrades/Upgradeable.sol";
@@ -32,6 +33,8 @@ contract Committees is Handovers, Upgradeable {
     uint256 public constant MAX_OPERATORS = 64;
     /// @notice A dealing to more would not fit Ethereum's cap on a transaction's gas.
     uint256 public constant MAX_KEY_NODES = 32;
+    /// @notice With six bad seats of 20 and six bad spares, the bad are still short of a quorum.
+    uint256 public constant MAX_SPARES = 6;
 
     event Approved(address indexed keyNode, bytes32 indexed id, Change change);
     event Withdrawn(address indexed keyNode);
@@ -40,12 +43,33 @@ contract Committees is Handovers, Upgradeable {
 
     error InvalidDealingKeys();
     error TooManyLeave(uint256 mustStay);
+    error TooManySpares(uint256 most);
     error MalformedChange();
     error NotFixedCode(address code);
     error NoFoundingKey();
     error NothingToExecute();
     error TooEarly(uint64 readyAt);
     error NotRegistered(address account);
+
+    /// @dev It is this contract's only creation, so its address follows from this one's.
+    constructor() {
+        new Spares();
+    }
+
+    /// @notice The calls of `Spares`.
+    fallback() external {
+        bytes32 hash =
+            keccak256(abi.encodePacked(hex"d694", releases.codeOf("committees"), hex"01"));
+        address spares = address(uint160(uint256(hash)));
+        assembly ("memory-safe") {
+            let data := mload(0x40)
+            calldatacopy(data, 0, calldatasize())
+            let isDone := delegatecall(gas(), spares, data, calldatasize(), 0, 0)
+            returndatacopy(data, 0, returndatasize())
+            if iszero(isDone) { revert(data, returndatasize()) }
+            return(data, returndatasize())
+        }
+    }
 
     /// @notice Replaces the caller's earlier approval. The one that reaches the threshold starts the
     /// delay, and ends whatever change was under way, so nothing needs a time-out.
@@ -87,16 +111,32 @@ contract Committees is Handovers, Upgradeable {
             address member = change.members[i];
             dealingKeys[i] = cardOf[member].dealingKey;
             bool isRegistered = bytes(cardOf[member].url).length != 0
-                && (change.role == Role.Operator || dealingKeys[i] != 0);
+                && (change.role != Role.KeyNode || dealingKeys[i] != 0);
             // Nothing is asked of a sitting member, or one could stop every change.
             require(isRegistered || roleOf[member] != Role.None, NotRegistered(member));
         }
         Roster memory roster = Roster(serial, change.threshold, change.members);
-        if (change.role == Role.Operator) _seatOperators(roster);
+        if (change.role == Role.Operator) {
+            // Seats may have passed to spares during the delay.
+            _checkOperators(change.members, change.threshold);
+            _seatOperators(roster);
+        }
+        if (change.role == Role.Spare) _admit(change.members);
         if (change.role == Role.KeyNode) _beginCeremony(roster, dealingKeys);
         for (uint256 i; i < change.names.length; ++i) {
             releases.release(change.names[i], change.codes[i]);
         }
+    }
+
+    /// @notice For `Succession`. Creates a contract, and lists its address under `name`.
+    function create(bytes32 name, bytes memory initCode) external {
+        require(msg.sender == releases.codeOf("succession"));
+        address created;
+        assembly ("memory-safe") {
+            created := create2(0, add(initCode, 32), mload(initCode), 0)
+            if iszero(created) { revert(0, 0) }
+        }
+        releases.release(name, created);
     }
 
     /// @notice It is another once any change has been approved, either committee has changed, or the
@@ -161,13 +201,36 @@ contract Committees is Handovers, Upgradeable {
             return require(change.members.length == 0, MalformedChange());
         }
 
-        bool isOfOperators = change.role == Role.Operator;
-        uint256 most = isOfOperators ? MAX_OPERATORS : MAX_KEY_NODES;
-        uint256 staying = _checkRoster(change.role, change.members, change.threshold, most);
+        if (change.role == Role.Operator) return _checkOperators(change.members, change.threshold);
+        if (change.role == Role.KeyNode) {
+            _checkRoster(Role.KeyNode, change.members, change.threshold, MAX_KEY_NODES);
+            return;
+        }
+        // Bad seats and bad spares together must stay short of a quorum.
+        uint256 most = 2 * _operators.threshold - _operators.members.length - 1;
+        if (most > MAX_SPARES) most = MAX_SPARES;
+        require(change.members.length <= most, TooManySpares(most));
+        _checkMembers(Role.Spare, change.members);
+    }
+
+    function _checkOperators(address[] memory members, uint256 threshold) private view {
+        uint256 staying = _checkRoster(Role.Operator, members, threshold, MAX_OPERATORS);
         // So a quorum that has every ciphertext remains, and those who leave are no quorum to a key
         // node that has yet to see the change.
-        require(
-            !isOfOperators || staying >= _operators.threshold, TooManyLeave(_operators.threshold)
-        );
+        require(staying >= _operators.threshold, TooManyLeave(_operators.threshold));
+    }
+
+    /// @dev One that has got a seat during the delay keeps it.
+    function _admit(address[] memory spares) private {
+        for (uint256 i; i < _spares.length; ++i) {
+            if (roleOf[_spares[i]] == Role.Spare) roleOf[_spares[i]] = Role.None;
+        }
+        for (uint256 i; i < spares.length; ++i) {
+            if (roleOf[spares[i]] == Role.None && !isBarred[spares[i]]) {
+                roleOf[spares[i]] = Role.Spare;
+            }
+        }
+        _spares = spares;
+        _revise();
     }
 }

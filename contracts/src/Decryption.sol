@@ -8,13 +8,18 @@ import {Quotas} from "./executor/Quotas.sol";
 import {ReadAccess} from "./executor/ReadAccess.sol";
 import {Reads} from "./lib/Reads.sol";
 import {Signatures} from "./lib/Signatures.sol";
+import {Releases} from "./upgrades/Releases.sol";
+import {Upgradeable} from "./upgrades/Upgradeable.sol";
 
 /// @title Decryption requests, and the check of public decryptions
 /// @notice Key nodes release shares in two cases. One is a finalized `Requested` event, which is
 /// emitted only if the access list allows the reader at that very position. The other is a signed
 /// request that permanent grants alone allow at a finalized block. Such a direct read never comes
 /// here, so the events are the audit trail of revocable grants and public values only.
-contract Decryption {
+///
+/// It is a `Proxy` for the name "decryption". On an upgraded network it stands beside the first, and
+/// takes what is signed for that one.
+contract Decryption is Upgradeable {
     /// @dev Signed by the reader and brought by anyone, so that readers need no gas.
     struct SignedRequest {
         address reader;
@@ -68,10 +73,11 @@ contract Decryption {
         0xbdaabcadf1c96719711f44de87eb34ddcf3a37f39305f8d8f46264137121a632;
     uint64 private constant NEVER = 2 ** 53 - 1;
 
-    Executor public immutable executor;
-    Committees public immutable committees;
-    /// @notice The block in which a request was allowed, or 0. Its id is its EIP-712 hash.
-    mapping(bytes32 id => uint64 blockNumber) public requestedAt;
+    Executor public executor;
+    Committees public committees;
+    bool private _hasFirst;
+    Decryption private _first;
+    mapping(bytes32 id => uint64 blockNumber) private _requestedAt;
 
     /// @param grantors For each handle, who is charged for the key nodes' work. Anyone can make up
     /// any number of requests for public handles, so for all but the shared one it is nobody: the
@@ -88,26 +94,21 @@ contract Decryption {
     /// @dev Says nothing final about `id`: anyone can bring it with a bad signature, or too early.
     event Denied(bytes32 indexed id, address reader, Refusal reason);
 
-    constructor(Executor executor_, Committees committees_) {
-        executor = executor_;
-        committees = committees_;
-    }
-
     /// @notice Allows or denies each request. A denial neither reverts the batch nor uses up the
     /// id, and the replay of an allowed request does nothing.
     function submit(SignedRequest[] calldata requests) external {
         for (uint256 i; i < requests.length; ++i) {
             SignedRequest calldata request = requests[i];
             bytes32 structHash = _structHash(request);
-            bytes32 id = Signatures.digest(structHash);
-            if (requestedAt[id] != 0) continue;
+            bytes32 id = _digest(structHash);
+            if (requestedAt(id) != 0) continue;
 
             (Refusal refusal, ReadAccess.Access memory access) = _judge(structHash, request);
             if (refusal != Refusal.None) {
                 emit Denied(id, request.reader, refusal);
                 continue;
             }
-            requestedAt[id] = uint64(block.number);
+            _requestedAt[id] = uint64(block.number);
             emit Requested(
                 id,
                 request.reader,
@@ -138,8 +139,34 @@ contract Decryption {
         external
         view
     {
-        bytes32 digest = Signatures.digest(keccak256(abi.encode(PLAINTEXT_TYPE, handle, value)));
+        bytes32 digest = _digest(keccak256(abi.encode(PLAINTEXT_TYPE, handle, value)));
         committees.checkQuorum(Rosters.Role.KeyNode, digest, signatures);
+    }
+
+    /// @notice The block in which a request was allowed, or 0. Its id is its EIP-712 hash.
+    function requestedAt(bytes32 id) public view returns (uint64 blockNumber) {
+        blockNumber = _requestedAt[id];
+        if (blockNumber == 0 && _hasFirst) blockNumber = _first.requestedAt(id);
+    }
+
+    /// @notice The Decryption contracts of earlier releases lack this.
+    function hasTables() external pure returns (bool) {
+        return true;
+    }
+
+    /// @param first The network's earlier Decryption contract, or zero.
+    /// @param arguments The executor.
+    function _initialize(address first, Releases releases, bytes calldata arguments)
+        internal
+        override
+    {
+        (executor, committees) =
+        (abi.decode(arguments, (Executor)), Committees(releases.committees()));
+        (_hasFirst, _first) = (first != address(0), Decryption(first));
+    }
+
+    function _digest(bytes32 structHash) private view returns (bytes32) {
+        return Signatures.digest(structHash, _hasFirst ? address(_first) : address(this));
     }
 
     function _structHash(SignedRequest calldata request) private pure returns (bytes32) {
@@ -172,7 +199,7 @@ contract Decryption {
         returns (address)
     {
         if (signature.length != PAIR_SIGNATURE_LENGTH) {
-            return Signatures.signer(Signatures.digest(structHash), signature);
+            return Signatures.signer(_digest(structHash), signature);
         }
 
         uint8 place = uint8(signature[Signatures.LENGTH]);
@@ -180,7 +207,7 @@ contract Decryption {
         bytes32[2] memory pair;
         pair[place] = structHash;
         pair[1 - place] = bytes32(signature[Signatures.LENGTH + 1:]);
-        bytes32 digest = Signatures.digest(keccak256(abi.encode(PAIR_TYPE, pair)));
+        bytes32 digest = _digest(keccak256(abi.encode(PAIR_TYPE, pair)));
         return Signatures.signer(digest, signature[:Signatures.LENGTH]);
     }
 

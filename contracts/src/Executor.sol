@@ -2,118 +2,41 @@
 pragma solidity ^0.8.28;
 
 import {Checkpoints} from "./Checkpoints.sol";
-import {Frame, Interpreter} from "./executor/Interpreter.sol";
-import {Loans} from "./executor/Loans.sol";
-import {Quotas} from "./executor/Quotas.sol";
+import {IAppRegistry, IDecryption} from "./Veil.sol";
+import {ProgramRuns} from "./executor/ProgramRuns.sol";
 import {ReadAccess} from "./executor/ReadAccess.sol";
-import {Debt} from "./lib/Debt.sol";
-import {Op} from "./lib/Handles.sol";
+import {Registrar} from "./executor/Registrar.sol";
+import {TableRuns} from "./executor/TableRuns.sol";
+import {Module} from "./upgrades/Module.sol";
+import {Proxy} from "./upgrades/Proxy.sol";
+import {Releases} from "./upgrades/Releases.sol";
+import {Upgradeable} from "./upgrades/Upgradeable.sol";
 
 /// @title Symbolic execution of encrypted arithmetic
-/// @notice Computes nothing. It runs a program: it checks each operand against the access list,
-/// derives the handle of each operation's result, and tells the operators what to do in one event.
-contract Executor is ReadAccess {
-    /// @dev How code names a program's first two operands.
-    uint16 private constant FIRST = 256;
-    uint16 private constant SECOND = 257;
+/// @notice It computes nothing. It names the results of programs and tables, keeps the access list,
+/// and tells the operators what to do.
+/// @dev It is a `Proxy` for the name "executor", and this is all that it answers to. It is too large
+/// for one contract, so it is deployed as the modules below, from the last to the first.
+abstract contract Executor is ProgramRuns, TableRuns, ReadAccess, Registrar {}
 
-    /// @param sponsor Whose quota paid, or could not. `app` itself if it ran unsponsored.
-    /// @param id Zero if the program is covered. Otherwise its block times 2^32, plus its index among
-    /// the best-effort programs of that block.
-    /// @param buildsOn The ids on the rights to its operands, whether or not they are paid for.
-    /// @param results One for each operation.
-    event ProgramRan(
-        address app,
-        address sponsor,
-        uint64 id,
-        uint64[] buildsOn,
-        bytes code,
-        bytes operands,
-        bytes[] inputs,
-        bytes results
-    );
+/// @dev All that a payday calls.
+contract ExecutorRuns is ProgramRuns, TableRuns, Module {
+    constructor(bytes32 next) Module(next) {}
+}
 
-    constructor(address registrar_, Checkpoints checkpoints_) Quotas(registrar_, checkpoints_) {}
+contract ExecutorViews is ReadAccess, Registrar, Upgradeable, Module {
+    constructor(bytes32 next) Module(next) {}
 
-    /// @notice Runs a program, and lends the caller its results until the transaction ends.
-    /// @param code `Interpreter` gives the format.
-    /// @param isSponsored If false, the program leaves the quota alone and is best effort.
-    function run(bytes memory code, bytes memory operands, bytes[] memory inputs, bool isSponsored)
-        public
-        returns (bytes memory)
-    {
-        Debt[] memory parents = _requireUseOfAll(operands);
-        Frame memory frame = Interpreter.interpret(code, operands, inputs);
-        address sponsor = isSponsored ? sponsorOf(msg.sender) : msg.sender;
-        uint256 costMs =
-            _costOf(frame.results.length / 32, frame.multiplications, inputs.length, frame.marks);
-        Debt debt = _charge(sponsor, isSponsored, costMs, parents);
-        Loans.setAll(frame.results, msg.sender, Loans.create(debt, Loans.nextSerial()));
-        _announce(sponsor, debt.programId(), parents, code, frame);
-        return frame.results;
-    }
-
-    // Programs of one step
-
-    /// @notice Takes in a ciphertext with its proof.
-    /// @dev The caller may name any `sender`. The proof is checked against the caller as well, so
-    /// a contract can only misattribute inputs that were made for itself.
-    function input(bytes calldata data, address sender, uint8 limbs) external returns (bytes32) {
-        bytes[] memory inputs = new bytes[](1);
-        inputs[0] = data;
-        bytes memory code = abi.encodePacked(Interpreter.VERSION, Op.Input, limbs, sender);
-        return bytes32(run(code, "", inputs, true));
-    }
-
-    function constantOf(uint64 value) external returns (bytes32) {
-        return _runStep(abi.encodePacked(Op.Constant, value), "");
-    }
-
-    function add(bytes32 a, bytes32 b) external returns (bytes32) {
-        return _runStep(abi.encodePacked(Op.Add, FIRST, SECOND), abi.encode(a, b));
-    }
-
-    function sub(bytes32 a, bytes32 b) external returns (bytes32) {
-        return _runStep(abi.encodePacked(Op.Sub, FIRST, SECOND), abi.encode(a, b));
-    }
-
-    function neg(bytes32 a) external returns (bytes32) {
-        return _runStep(abi.encodePacked(Op.Neg, FIRST), abi.encode(a));
-    }
-
-    function mul(bytes32 a, uint16 k) external returns (bytes32) {
-        return _runStep(abi.encodePacked(Op.Mul, FIRST, k), abi.encode(a));
-    }
-
-    function fold(bytes32 a) external returns (bytes32) {
-        return _runStep(abi.encodePacked(Op.Fold, FIRST), abi.encode(a));
-    }
-
-    /// @notice Tells the operators that somebody waits for `a`.
-    function markAwaited(bytes32 a) external {
-        _runStep(abi.encodePacked(Op.Mark, FIRST), abi.encode(a));
-    }
-
-    function _runStep(bytes memory step, bytes memory operands) private returns (bytes32) {
-        return
-            bytes32(
-                run(abi.encodePacked(Interpreter.VERSION, step), operands, new bytes[](0), true)
-            );
-    }
-
-    function _announce(
-        address sponsor,
-        uint64 id,
-        Debt[] memory parents,
-        bytes memory code,
-        Frame memory frame
-    ) private {
-        uint64[] memory ids = new uint64[](parents.length);
-        for (uint256 i; i < ids.length; ++i) {
-            ids[i] = parents[i].programId();
+    /// @param arguments The registrar and the checkpoints. Then the app registry if the network has an
+    /// executor already, and else zero.
+    function _initialize(address, Releases, bytes calldata arguments) internal override {
+        address key;
+        (key, checkpoints, _registry) = abi.decode(arguments, (address, Checkpoints, IAppRegistry));
+        deployedAt = uint64(block.number);
+        if (address(_registry) != address(0)) {
+            (_hasFirst, _first) = (true, IDecryption(_registry.decryption()).executor());
+            _proxyCodeHash = keccak256(type(Proxy).creationCode);
         }
-        emit ProgramRan(
-            msg.sender, sponsor, id, ids, code, frame.operands, frame.inputs, frame.results
-        );
+        _seatRegistrar(key);
     }
 }

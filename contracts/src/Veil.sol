@@ -1,6 +1,8 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
+import {Header, Table, Tables} from "./lib/Tables.sol";
+
 /// @notice An encrypted, exact, signed integer. What a contract holds is a handle: the name of a
 /// ciphertext that the operators compute off the ledger.
 type eint is bytes32;
@@ -18,7 +20,14 @@ struct Program {
     bytes results;
 }
 
+/// @notice What a table came to.
+struct Results {
+    bytes23 id;
+    bytes shapes;
+}
+
 using Veil for eint global;
+using Veil for Results global;
 using Programs for Program global;
 
 /// @notice The part of the Executor that the library calls.
@@ -29,6 +38,13 @@ interface IExecutor {
         bytes[] calldata inputs,
         bool isSponsored
     ) external returns (bytes memory);
+    function runTable(Table calldata table, bool isSponsored)
+        external
+        returns (bytes23 id, bytes memory shapes);
+    function shareTables(address account) external;
+    function keptOf(bytes23 id, uint8 row) external view returns (eint[] memory);
+    function recallRows(Header calldata header, eint[] calldata handles) external;
+    function hasKept(address app, bytes32 name) external view returns (bool);
     function input(bytes calldata data, address sender, uint8 limbs) external returns (bytes32);
     function constantOf(uint64 value) external returns (bytes32);
     function add(bytes32 a, bytes32 b) external returns (bytes32);
@@ -53,11 +69,13 @@ interface IExecutor {
 /// @notice The part of the Decryption contract that the library calls.
 interface IDecryption {
     function executor() external view returns (address);
+    function hasTables() external view returns (bool);
     function checkSignatures(bytes32 handle, int256 value, bytes calldata signatures) external view;
 }
 
 /// @notice The part of the AppRegistry that the library calls.
 interface IAppRegistry {
+    function decryption() external view returns (address);
     function originOf(address app) external view returns (address creator, bytes32 codeHash);
 }
 
@@ -76,7 +94,12 @@ library Veil {
     /// @custom:storage-location erc7201:veilpay.network
     struct Network {
         IExecutor executor;
+        /// @dev False only in a proxy that earlier code connected, which has yet to move on.
+        bool isSettled;
+        bool hasFirst;
         IDecryption decryption;
+        /// @dev On an upgraded network, the executor that this contract has left or passed over.
+        IExecutor first;
     }
 
     bytes32 private constant NETWORK_SLOT =
@@ -88,6 +111,9 @@ library Veil {
     /// @notice The input is damaged, is of the first release's format, or was made for another
     /// network, contract or sender.
     error ForeignInput();
+    /// @notice The network began without tables, and its release of them is not complete: too few
+    /// operators run the new program.
+    error NoSecondExecutor();
 
     /// @notice Joins a network. One address is enough, on any chain.
     /// @param decryption The Decryption contract that the network file names.
@@ -95,6 +121,15 @@ library Veil {
         Network storage network = _network();
         network.decryption = IDecryption(decryption);
         network.executor = IExecutor(IDecryption(decryption).executor());
+        network.isSettled = true;
+    }
+
+    /// @notice The same for a contract that runs tables. A network that began without them has a
+    /// second executor for that, whose contracts cannot exchange values with those of the first.
+    function connectForTables(address decryption) internal {
+        connect(decryption);
+        (bool hasTables,) = decryption.staticcall(abi.encodeCall(IDecryption.hasTables, ()));
+        if (!hasTables) _moveOn(_network());
     }
 
     /// @notice Who is having the app registry create this contract. Call it only in a constructor,
@@ -106,7 +141,7 @@ library Veil {
     /// @notice Has `sponsor`'s quota pay for this contract's operations, once `sponsor` agrees.
     /// Until then the contract's own quota pays. What no quota covers is computed, but later.
     function nameSponsor(address sponsor) internal {
-        _executor().nameSponsor(sponsor);
+        _runner().nameSponsor(sponsor);
     }
 
     // Making values
@@ -126,35 +161,35 @@ library Veil {
         returns (eint)
     {
         _checkInput(input, sender, limbs);
-        return eint.wrap(_executor().input(input, sender, limbs));
+        return eint.wrap(_runner().input(input, sender, limbs));
     }
 
     /// @notice A public constant, in a form that can meet encrypted values.
     function asEint(uint64 value) internal returns (eint) {
-        return eint.wrap(_executor().constantOf(value));
+        return eint.wrap(_runner().constantOf(value));
     }
 
     // Computing. An operand that was never assigned counts as zero.
 
     /// @notice `a + b`. The bounds add.
     function add(eint a, eint b) internal returns (eint) {
-        return eint.wrap(_executor().add(_operand(a), _operand(b)));
+        return eint.wrap(_runner().add(_operand(a), _operand(b)));
     }
 
     /// @notice `a - b`, which may be negative. The bounds add.
     function sub(eint a, eint b) internal returns (eint) {
-        return eint.wrap(_executor().sub(_operand(a), _operand(b)));
+        return eint.wrap(_runner().sub(_operand(a), _operand(b)));
     }
 
     /// @notice `-a`.
     function neg(eint a) internal returns (eint) {
-        return eint.wrap(_executor().neg(_operand(a)));
+        return eint.wrap(_runner().neg(_operand(a)));
     }
 
     /// @notice `a * k` for a public `k`. The bound is multiplied by the sum of k's two bytes, and a
     /// `k` of 256 or more adds a limb.
     function mul(eint a, uint16 k) internal returns (eint) {
-        return eint.wrap(_executor().mul(_operand(a), k));
+        return eint.wrap(_runner().mul(_operand(a), k));
     }
 
     // Showing a sum without its parts
@@ -163,7 +198,7 @@ library Veil {
     /// @dev The bound becomes that of the whole value, which must still be at most 2^42. That
     /// allows 1,024 inputs of four limbs. For anything larger there is `normalize`.
     function fold(eint a) internal returns (eint) {
-        return eint.wrap(_executor().fold(_operand(a)));
+        return eint.wrap(_runner().fold(_operand(a)));
     }
 
     /// @notice The same value with a byte in every limb but the last, so that opening it shows
@@ -221,11 +256,45 @@ library Veil {
         check = p.runFor(normal);
     }
 
+    // Tables. `TableProgram` builds one.
+
+    /// @notice Runs one program on many rows, on the sponsor's quota if that covers it. The steps that
+    /// it keeps are this contract's for ever, with no `allowThis`.
+    function runTable(Table memory table) internal returns (Results memory) {
+        return runTable(table, true);
+    }
+
+    /// @param isSponsored As for a program.
+    function runTable(Table memory table, bool isSponsored) internal returns (Results memory it) {
+        (it.id, it.shapes) = _runner().runTable(table, isSponsored);
+    }
+
+    /// @notice What a step came to in a row. The steps that run once are in the row `Tables.FOOTER`.
+    function valueAt(Results memory results, uint8 row, uint8 step) internal pure returns (eint) {
+        return eint.wrap(Tables.handle(results.id, results.shapes, row, step));
+    }
+
+    /// @notice Lets `account` use and grant the kept steps of all this contract's tables, for ever.
+    function shareTables(address account) internal {
+        _runner().shareTables(account);
+    }
+
+    /// @notice The kept steps of an earlier table, in their order: those of `row`, and the footer's.
+    function keptOf(bytes23 id, uint8 row) internal view returns (eint[] memory) {
+        return _executor().keptOf(id, row);
+    }
+
+    /// @notice Lets this contract use values of its own table that it granted but did not keep, until
+    /// the transaction ends. A client finds the header in the table's event.
+    function recallRows(Header memory header, eint[] memory values) internal {
+        _runner().recallRows(header, values);
+    }
+
     // Scheduling
 
     /// @notice Tells the operators that somebody waits for `value`, so that they compute it first.
     function markAwaited(eint value) internal returns (eint) {
-        _executor().markAwaited(eint.unwrap(value));
+        _runner().markAwaited(eint.unwrap(value));
         return value;
     }
 
@@ -234,12 +303,12 @@ library Veil {
     /// @notice Lets this contract `recall` these values, and no longer what it last kept as `name`.
     /// They must be results of one program, or one operation, in this transaction.
     function keep(bytes32 name, eint[] memory values) internal {
-        _executor().keep(name, values);
+        _runner().keep(name, values);
     }
 
     /// @notice Lets this contract use the list that it kept as `name`, until the transaction ends.
     function recall(bytes32 name, eint[] memory values) internal {
-        _executor().recall(name, values);
+        _keeperOf(name).recall(name, values);
     }
 
     // Granting. Each returns its value, so that calls chain: `x.allowThis().allowRead(owner)`.
@@ -252,7 +321,7 @@ library Veil {
     /// @notice Lets `account` decrypt `value`, compute on it and grant it. Meant for contracts:
     /// the account can grant itself anew, so revoking this may take nothing away.
     function allow(eint value, address account) internal returns (eint) {
-        _executor().allow(eint.unwrap(value), account);
+        _runner().allow(eint.unwrap(value), account);
         return value;
     }
 
@@ -265,31 +334,32 @@ library Veil {
 
     /// @notice The same for 1 to 32 values, at the price of one.
     function allowReadForever(eint[] memory values, address reader) internal {
-        _executor().allowReadForever(values, reader);
+        _runner().allowReadForever(values, reader);
     }
 
     /// @notice Lets `account` decrypt `value` until this contract revokes that, and nothing else.
     function allowRead(eint value, address account) internal returns (eint) {
-        _executor().allowRead(eint.unwrap(value), account);
+        _runner().allowRead(eint.unwrap(value), account);
         return value;
     }
 
     /// @notice Lets `account` compute on `value` and grant it until this transaction ends. That is
     /// long enough to grant itself for good, so it takes as much trust as `allow`.
     function allowTransient(eint value, address account) internal returns (eint) {
-        _executor().allowTransient(eint.unwrap(value), account);
+        _runner().allowTransient(eint.unwrap(value), account);
         return value;
     }
 
     /// @notice Withdraws what this contract granted `account`. Grants by others stand.
     function revoke(eint value, address account) internal returns (eint) {
-        _executor().revoke(eint.unwrap(value), account);
+        _runner().revoke(eint.unwrap(value), account);
+        if (_network().hasFirst) _network().first.revoke(eint.unwrap(value), account);
         return value;
     }
 
     /// @notice Lets anyone decrypt `value`, for ever.
     function makePubliclyDecryptable(eint value) internal returns (eint) {
-        _executor().makePublic(eint.unwrap(value));
+        _runner().makePublic(eint.unwrap(value));
         return value;
     }
 
@@ -325,7 +395,7 @@ library Veil {
 
     /// @notice The number of limbs in `value`.
     function width(eint value) internal pure returns (uint8) {
-        return uint8(uint256(eint.unwrap(value)) >> 48);
+        return uint8(uint256(eint.unwrap(value)) >> 48) & 0x7f;
     }
 
     /// @notice The largest magnitude that any limb of `value` can have.
@@ -342,9 +412,54 @@ library Veil {
         return eint.unwrap(isInitialized(value) ? value : asEint(0));
     }
 
-    /// @dev For `Programs`. A contract has no need of it.
+    // For `Programs`, firms and tokens. Other contracts have no need of these.
+
+    /// @dev For views.
     function _executor() internal view returns (IExecutor) {
         return _network().executor;
+    }
+
+    /// @dev For all that changes something.
+    function _runner() internal returns (IExecutor) {
+        Network storage network = _network();
+        if (!network.isSettled) _moveOn(network);
+        return network.executor;
+    }
+
+    /// @dev The executor that handles and inputs name.
+    function _domain() internal view returns (address) {
+        Network storage network = _network();
+        return address(network.hasFirst ? network.first : network.executor);
+    }
+
+    /// @dev A list that was kept in the first executor counts until another takes its name.
+    function _keeperOf(bytes32 name) internal returns (IExecutor keeper) {
+        keeper = _runner();
+        if (_network().hasFirst && !keeper.hasKept(address(this), name)) return _network().first;
+    }
+
+    /// @dev See `Succession`.
+    function _moveOn(Network storage network) private {
+        address next = _ask(address(network.decryption), bytes4(keccak256("committees()")), 0);
+        next = _ask(next, bytes4(keccak256("releases()")), 0);
+        next = _ask(next, bytes4(keccak256("codeOf(bytes32)")), "second executor");
+        network.first = network.executor;
+        (network.executor, network.isSettled, network.hasFirst) = (IExecutor(next), true, true);
+    }
+
+    /// @dev In assembly, since every module of a firm has this code, and has little room.
+    function _ask(address target, bytes4 selector, bytes32 argument)
+        private
+        view
+        returns (address answer)
+    {
+        assembly ("memory-safe") {
+            mstore(0, selector)
+            mstore(4, argument)
+            let succeeded := staticcall(gas(), target, 0, 36, 0, 32)
+            answer := mul(mload(0), and(succeeded, eq(returndatasize(), 32)))
+        }
+        require(answer != address(0), NoSecondExecutor());
     }
 
     /// @dev The length keeps out format 1, which retired key nodes could forge. The tag, which is
@@ -363,7 +478,7 @@ library Veil {
             tag := and(mload(add(input, mload(input))), 0xffffffffffffffff)
         }
         bytes32 hash =
-            keccak256(abi.encode(block.chainid, _executor(), address(this), sender, limbs, body));
+            keccak256(abi.encode(block.chainid, _domain(), address(this), sender, limbs, body));
         require(tag == uint64(bytes8(hash)), ForeignInput());
     }
 
@@ -548,7 +663,7 @@ library Programs {
     /// @notice Runs a program whatever its inputs are. One that was made for another contract,
     /// sender or width then counts as zero, and one of format 1 may have been forged.
     function runUnchecked(Program memory p, bool isSponsored) internal {
-        p.results = Veil._executor().run(p.code, p.operands, p.inputs, isSponsored);
+        p.results = Veil._runner().run(p.code, p.operands, p.inputs, isSponsored);
     }
 
     /// @notice Runs a program that has one result of interest.

@@ -5,6 +5,7 @@ import {Checkpoints} from "../src/Checkpoints.sol";
 import {Executor} from "../src/Executor.sol";
 import {AccessList} from "../src/executor/AccessList.sol";
 import {Right} from "../src/executor/RevocableGrants.sol";
+import {Deployer} from "./support/Deployer.sol";
 import {vm} from "./support/Test.sol";
 
 contract AccessListTest {
@@ -12,7 +13,7 @@ contract AccessListTest {
     address private constant FRIEND = address(0xf00);
     address private constant READER = address(0xaaa);
 
-    Executor private executor = new Executor(address(0), Checkpoints(address(0)));
+    Executor private executor = new Deployer().newExecutor(address(0), Checkpoints(address(0)));
     bytes32 private handle;
 
     /// @dev The list as it is specified, with no packing: one right for each account and grantor.

@@ -5,8 +5,8 @@ import {Checkpoints} from "../src/Checkpoints.sol";
 import {Executor} from "../src/Executor.sol";
 import {AccessList} from "../src/executor/AccessList.sol";
 import {Interpreter} from "../src/executor/Interpreter.sol";
-import {ReadAccess} from "../src/executor/ReadAccess.sol";
 import {Handles} from "../src/lib/Handles.sol";
+import {Deployer} from "./support/Deployer.sol";
 import {vm} from "./support/Test.sol";
 
 /// @dev `setUp` is one transaction and each test another, so transient rights end between them.
@@ -14,7 +14,7 @@ contract ExecutorTest {
     address private constant STRANGER = address(0xbad);
     address private constant FRIEND = address(0xf00);
 
-    Executor private executor = new Executor(address(0), Checkpoints(address(0)));
+    Executor private executor = new Deployer().newExecutor(address(0), Checkpoints(address(0)));
     bytes32 private kept;
     bytes32 private dropped;
 
@@ -44,7 +44,7 @@ contract ExecutorTest {
 
     function test_theRegistrarCanNeitherReadNorUseAHandle() public {
         address registrar = address(0x4e6);
-        executor = new Executor(registrar, Checkpoints(address(0)));
+        executor = new Deployer().newExecutor(registrar, Checkpoints(address(0)));
         vm.startPrank(registrar);
         executor.setQuota(registrar, 1_000, 0);
         executor.setQuota(address(this), 1_000, 0);
@@ -150,19 +150,19 @@ contract ExecutorTest {
         bytes32[] memory list = new bytes32[](2);
         (list[0], list[1]) = (own, handle);
         bytes[13] memory calls = [
-            abi.encodeCall(Executor.add, (own, handle)),
-            abi.encodeCall(Executor.add, (handle, own)),
-            abi.encodeCall(Executor.sub, (own, handle)),
-            abi.encodeCall(Executor.sub, (handle, own)),
-            abi.encodeCall(Executor.neg, (handle)),
-            abi.encodeCall(Executor.mul, (handle, 1)),
-            abi.encodeCall(Executor.fold, (handle)),
-            abi.encodeCall(AccessList.allow, (handle, account)),
-            abi.encodeCall(AccessList.allowRead, (handle, account)),
-            abi.encodeCall(AccessList.allowTransient, (handle, account)),
-            abi.encodeCall(Executor.markAwaited, (handle)),
-            abi.encodeCall(ReadAccess.allowReadForever, (list, account)),
-            abi.encodeCall(ReadAccess.makePublic, (handle))
+            abi.encodeCall(executor.add, (own, handle)),
+            abi.encodeCall(executor.add, (handle, own)),
+            abi.encodeCall(executor.sub, (own, handle)),
+            abi.encodeCall(executor.sub, (handle, own)),
+            abi.encodeCall(executor.neg, (handle)),
+            abi.encodeCall(executor.mul, (handle, 1)),
+            abi.encodeCall(executor.fold, (handle)),
+            abi.encodeCall(executor.allow, (handle, account)),
+            abi.encodeCall(executor.allowRead, (handle, account)),
+            abi.encodeCall(executor.allowTransient, (handle, account)),
+            abi.encodeCall(executor.markAwaited, (handle)),
+            abi.encodeCall(executor.allowReadForever, (list, account)),
+            abi.encodeCall(executor.makePublic, (handle))
         ];
         bytes memory refusal =
             abi.encodeWithSelector(AccessList.NotAllowed.selector, handle, account);

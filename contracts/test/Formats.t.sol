@@ -18,7 +18,7 @@ interface MoreJson {
 /// @dev Stands where the vectors' executor does.
 contract TableRules {
     function handle(Header memory header, uint8 row, uint8 step) external view returns (bytes32) {
-        return Tables.handle(header, row, step);
+        return Tables.handle(header, Tables.id(header, address(this)), row, step);
     }
 
     function grants(Header memory header, address account, bytes32 value, RowProof memory proof)
@@ -26,7 +26,7 @@ contract TableRules {
         view
         returns (bool)
     {
-        return Tables.grants(header, account, value, proof);
+        return Tables.grants(header, Tables.id(header, address(this)), account, value, proof);
     }
 }
 

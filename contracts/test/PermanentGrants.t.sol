@@ -1,6 +1,7 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
+import {PermanentGrants} from "../src/executor/PermanentGrants.sol";
 import {ReadAccess} from "../src/executor/ReadAccess.sol";
 import {Network} from "./support/Network.sol";
 import {vm} from "./support/Test.sol";
@@ -91,9 +92,9 @@ contract PermanentGrantsTest is Network {
         shown.push(list);
         vm.assertTrue(_access(_listOf(list[31])).isPermanent);
 
-        vm.expectPartialRevert(ReadAccess.ListOutOfRange.selector);
+        vm.expectPartialRevert(PermanentGrants.ListOutOfRange.selector);
         executor.allowReadForever(new bytes32[](0), READER);
-        vm.expectPartialRevert(ReadAccess.ListOutOfRange.selector);
+        vm.expectPartialRevert(PermanentGrants.ListOutOfRange.selector);
         executor.allowReadForever(new bytes32[](33), READER);
     }
 

@@ -3,6 +3,8 @@ pragma solidity ^0.8.28;
 
 import {Executor} from "../src/Executor.sol";
 import {Quotas} from "../src/executor/Quotas.sol";
+import {Registrar} from "../src/executor/Registrar.sol";
+import {Deployer} from "./support/Deployer.sol";
 import {Network} from "./support/Network.sol";
 import {vm} from "./support/Test.sol";
 import {Ran} from "./support/Trace.sol";
@@ -18,21 +20,21 @@ contract QuotasTest is Network {
     }
 
     function test_withNoRegistrarEveryProgramIsCoveredAndEveryoneHasQuota() public {
-        executor = new Executor(address(0), checkpoints);
+        executor = new Deployer().newExecutor(address(0), checkpoints);
         _run(CONSTANT, false);
         vm.assertEq(_latest().id, 0);
         vm.assertTrue(executor.grantorOf(OTHER).hasQuota);
-        vm.expectPartialRevert(Quotas.NotRegistrar.selector);
+        vm.expectPartialRevert(Registrar.NotRegistrar.selector);
         vm.prank(address(0));
         executor.setQuota(OTHER, 1, 1);
     }
 
     function test_onlyTheRegistrarSetsQuotasAndPrices() public {
-        vm.expectPartialRevert(Quotas.NotRegistrar.selector);
+        vm.expectPartialRevert(Registrar.NotRegistrar.selector);
         executor.setQuota(address(this), 1, 1);
-        vm.expectPartialRevert(Quotas.NotRegistrar.selector);
+        vm.expectPartialRevert(Registrar.NotRegistrar.selector);
         executor.offerQuota(OTHER, 1, 1);
-        vm.expectPartialRevert(Quotas.NotRegistrar.selector);
+        vm.expectPartialRevert(Registrar.NotRegistrar.selector);
         executor.setPrices(Quotas.Prices(1, 1, 1));
     }
 

@@ -4,6 +4,7 @@ pragma solidity ^0.8.28;
 import {Checkpoints} from "../src/Checkpoints.sol";
 import {Executor} from "../src/Executor.sol";
 import {Op} from "../src/lib/Handles.sol";
+import {Deployer} from "./support/Deployer.sol";
 import {vm} from "./support/Test.sol";
 import {Trace} from "./support/Trace.sol";
 
@@ -15,7 +16,10 @@ contract VectorsTest {
     function setUp() public {
         json = vm.readFile("../vectors/handles.json");
         executor = Executor(vm.parseJsonAddress(json, ".executor"));
-        vm.etch(address(executor), address(new Executor(address(0), Checkpoints(address(0)))).code);
+        vm.etch(
+            address(executor),
+            address(new Deployer().newExecutor(address(0), Checkpoints(address(0)))).code
+        );
         vm.chainId(vm.parseJsonUint(json, ".chainId"));
     }
 

@@ -30,7 +30,7 @@ A second independent review attacked that bound, and it held. It limits only the
 In `votes_count_at_once_though_their_operators_have_no_room_for_more_in_doubt`, a liar and six honest operators have no room left. The fourteenth honest vote still decides a handle, and only the liar is blamed.
 
 **What is still open.** A liar that has filled its room can bury a further vote. To stay unnamed, it must fill it with votes that are right and ahead of all but five other operators, or on handles that the key node gives up before they are decided.
-No wrong value can be accepted in this way. `a_wrong_vote_is_kept_while_its_operator_has_no_room_for_more_in_doubt` is expected to fail.
+No wrong value can be accepted in this way. 
 
 **Not taking a vote that finds no room was tried, and undone.** The wrong vote then left no exhibit either, and was no longer even counted in `wrong_votes`. And fourteen honest votes no longer decided a handle if the first six had found no room, so `votes_count_at_once_though_their_operators_have_no_room_for_more_in_doubt` failed.
 Asking for such votes again was not written. It would cost honest operators a round trip when their backlog is longest, and a liar would simply not repeat its vote.
@@ -42,4 +42,7 @@ Spilling batches to disk lets a liar fill that. Keeping a random sample would ca
 **Keeping votes more compactly was worked out too.** A vote that is alone among junk needs its own signature and path, some 450 bytes, however it is stored. Only its signer can shorten that, and a liar will not.
 So any bound on memory leaves a liar some vote that is not kept, and only counting no such vote would close the gap, which is the try above. A buried vote never helps to decide a handle, and a liar that has one of its kept votes found wrong is named all the same.
 
-**Commits.** cfe5090, ee39b77.
+**Since [only gateways wait](../only-gateways-wait.md),** no vote on a value that a reader waits for can be buried: the gateway keeps them all, and shows key nodes the wrong ones. `a_wrong_vote_can_be_neither_taken_back_nor_buried_however_many_others_are_in_doubt` holds that.
+What stays open is a vote in an operator's list, on a marked value that nobody reads before its checkpoint, while 16,384 of its others are in doubt. Such a vote counts for nothing. `a_wrong_vote_is_kept_while_its_operator_has_no_room_for_more_in_doubt` is expected to fail.
+
+**Commits.** cfe5090, ee39b77, 99133925.

@@ -40,3 +40,5 @@ It proves nothing: all four cores were full from 100 s on, and work waited up to
 
 **Test.** `five_slow_key_nodes_keep_up_with_the_flood_that_follows_the_peak` holds what is cured. `three_very_slow_key_nodes_share_the_peak_when_two_others_die` lost its mark through the change to the model alone.
 `they_also_share_the_payslips_that_all_of_them_were_given_before` is expected to fail. It shows that weakness, and not the run's collapse.
+
+**Since [only gateways wait](../only-gateways-wait.md),** nothing is sealed before it is needed. That test still fails, with about 1,080 reads a second of the 1,200 that it asks for. By reading, a window is too large until its node's first slow reply.

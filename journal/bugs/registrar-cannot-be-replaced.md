@@ -16,4 +16,7 @@ It is no proxy and no change of the committees: those wait two days, and would c
 
 **Test.** `Registrar.t.sol`, and `parties_that_share_only_public_halves_run_a_payday_over_tls`.
 
-**Still open.** A network of 0.1.0 or 0.2.0 keeps its registrar, and so does one of `veilpay up`. The executor compares the caller with an immutable address, and a new executor would be a new network, since every handle names it. Quotas that nodes kept beside the executor's would be a second system of priority, and would not stop a thief from moving payments into the best-effort checkpoint. `test_expectedToFail_anExecutorThatNamesTheKeyItself…` in `Registrar.t.sol` shows it.
+**Since `547d049b`** [the second executor](../a-second-executor.md) holds its registrar itself, and heeds the key nodes on every network. The contract in between is gone from new networks.
+`its_registrar_rules_both_until_the_key_nodes_replace_it` tests that on a frozen network of `veilpay up`.
+
+**Still open.** On a network of 0.1.0 or 0.2.0, or one of an earlier `veilpay up`, the first executor obeys its first key for ever. A thief of that key can give quota to apps of its own there, whose work then ranks with payslips.

@@ -1,5 +1,5 @@
 # replays-at-an-operator: a bad gateway can have served payslips computed ahead of new ones at an operator that returns
-**State:** fixed
+**State:** partly fixed
 
 **Found by.** An independent review of the fix of [too-few-want-a-payslip](too-few-want-a-payslip.md).
 
@@ -72,3 +72,6 @@ Unlike the two earlier tries, that costs nothing to readers whom all key nodes k
 
 **Test.** `replayed_payslips_do_not_stand_ahead_of_a_new_one_at_an_operator_that_returns` now measures the wait, since an operator rightly computes replays while the new payslip waits for finality. The engine's two tests in `stragglers.rs` hold the pace.
 The wait first stayed at 16 s. That was the simulator's: its operator read no wants while lists filled a stream, where the real one lets both take turns. With that corrected and the fix switched off, the wait is 16 s again, and the test fails.
+
+**Open again in part,** since [one gateway's word is demand](../only-gateways-wait.md). A returning operator computes replayed payslips ahead of other covered work, within each gateway's allowance. In the simulator a new payslip still waits no longer.
+`replays_of_payslips_that_no_key_node_lacks_are_no_demand` and `replays_on_the_covered_stream_ask_no_operator_for_what_has_been_listed` passed before, and are expected to fail.

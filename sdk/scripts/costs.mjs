@@ -2,7 +2,6 @@
 // First run the cipher's `costs` example with `target` as its argument. That writes the reads.
 
 import { readFileSync } from 'node:fs'
-import { loadCipher, wasm } from '../dist/cipher/wasm.js'
 import { inlineEngine } from '../dist/engine.js'
 
 const ROUNDS = 200
@@ -16,11 +15,9 @@ function load(name) {
 }
 
 async function read({ secretKey, answers, ...job }) {
-  await loadCipher()
-  const shares = answers.map(([keyNode, sealed]) => ({
-    keyNode,
-    bytes: wasm.unseal(secretKey, job.requestId, keyNode, sealed),
-  }))
+  const sealed = answers.map(([keyNode, answerKey, sealed]) => ({ keyNode, answerKey, sealed }))
+  const opened = await inlineEngine('openAnswers', { ...job, secretKey, answers: sealed })
+  const shares = opened.map(({ share }, i) => ({ keyNode: sealed[i].keyNode, bytes: share }))
   const { plaintexts } = await inlineEngine('openShares', { ...job, shares })
   return inlineEngine('decodeLimbs', plaintexts)
 }

@@ -18,14 +18,15 @@ const exports = readdirSync(path('../../contracts/src'))
   ])
 
 exports.push(`export const tokenAbi = ${abiOf('Token')} as const\n`)
+exports.push(`export const releasesAbi = ${abiOf('Releases')} as const\n`)
+exports.push(`export const executorAbi = ${abiOf('Executor')} as const\n`)
 
 const codeOf = (file) => `0x${readFileSync(path(`../../contracts/${file}`), 'utf8')}`
 const whole = (name, file) =>
   `  ${name}: { creation: '${codeOf(`${file}.bin`)}' as Hex, runtime: '${codeOf(`${file}.runtime`)}' as string },\n`
 const platform = [
-  ...['Releases', 'Proxy', 'Executor', 'Decryption', 'AppRegistry'].map((name) =>
-    whole(name, `artifacts/${name}`),
-  ),
+  ...['Releases', 'Proxy', 'AppRegistry'].map((name) => whole(name, `artifacts/${name}`)),
+  ...['Executor', 'Decryption'].map((name) => whole(`First${name}`, `released/b170554/${name}`)),
   ...['Committees', 'KeyGeneration', 'Checkpoints'].map((name) =>
     whole(`Founding${name}`, `released/b170554/${name}`),
   ),
@@ -33,26 +34,46 @@ const platform = [
 exports.push(`export const platform = {\n${platform.join('')}}\n`)
 
 // Code that runs behind a proxy has no arguments and no immutables, so its hashes are enough.
-function hashesIn(folder, modules) {
-  const plain = ['Committees', 'Checkpoints', 'Token'].map((name) => {
-    const [creation, runtime] = ['bin', 'runtime'].map((kind) =>
-      keccak256(codeOf(`${folder}/${name}.${kind}`)),
-    )
-    return { name: name.toLowerCase(), creation, runtime }
-  })
-  // Each module of a firm's code is created with the hash of the next, so the first one's covers them all.
-  const payroll = modules.reduce(
-    (next, module) => keccak256(concat([codeOf(`${folder}/Firm${module}.bin`), next])),
-    zeroHash,
+function plain(folder, name) {
+  const [creation, runtime] = ['bin', 'runtime'].map((kind) =>
+    keccak256(codeOf(`${folder}/${name}.${kind}`)),
   )
-  return { plain, payroll }
+  return { name: name.toLowerCase(), creation, runtime }
 }
+// Each module is created with the hash of the next, so the first one's covers them all.
+const chained = (name, prefix, modules) => ({
+  name,
+  creation: modules.reduce(
+    (next, module) => keccak256(concat([codeOf(`${prefix}${module}.bin`), next])),
+    zeroHash,
+  ),
+})
+const hashesIn = (folder, modules) => [
+  ...['Committees', 'Checkpoints', 'Token'].map((name) => plain(folder, name)),
+  chained('payroll', `${folder}/Firm`, modules),
+]
 const firstCodes = [
-  hashesIn('artifacts', ['Keys', 'Readers', 'Staff', 'Money', 'Views', 'Payments', 'Office']),
+  [
+    ...hashesIn('artifacts', [
+      'Keys',
+      'Corrections',
+      'Records',
+      'Views',
+      'Staff',
+      'Readers',
+      'Money',
+      'Payments',
+      'Office',
+    ]),
+    chained('executor', 'artifacts/Executor', ['Views', 'Runs']),
+    ...['Decryption', 'Succession'].map((name) => plain('artifacts', name)),
+  ],
   hashesIn('released/45467612', ['Readers', 'Staff', 'Money', 'Views', 'Payments', 'Office']),
   hashesIn('released/4cd33282', ['Readers', 'Staff', 'Views', 'Payments', 'Office']),
 ]
-exports.push(`export const firstCodes = ${JSON.stringify(firstCodes)} as const\n`)
+exports.push(
+  `export const firstCodes: { name: string; creation: Hex; runtime?: Hex }[][] = ${JSON.stringify(firstCodes)}\n`,
+)
 
 const header = "// Written by scripts/embed-artifacts.mjs.\n\nimport type { Hex } from 'viem'\n\n"
 writeFileSync(path('../src/artifacts.ts'), header + exports.join(''))

@@ -1,7 +1,12 @@
-/** Gathers key nodes' answers to one request, from any gateways, until enough of them verify. */
+/**
+ * Gathers key nodes' answers to one read, from any gateways, until enough of them verify.
+ *
+ * Shares are judged by their proofs. The signature on an answer key is looked at only to settle who is to blame for
+ * a wrong share: the key node if it signed the key that sealed it, and otherwise whoever carried it.
+ */
 
-import { concat, type Hex, hashTypedData, hexToBytes, sha256, size } from 'viem'
-import { signedHash } from './answer-hash.ts'
+import { equalBytes } from '@noble/curves/utils.js'
+import { type Hex, hashTypedData, hexToBytes, size } from 'viem'
 import { type OpenJob, type Plaintext, shareLength } from './cipher/share.ts'
 import { ELEMENT_BYTES } from './cipher/wasm.ts'
 import type { Context } from './context.ts'
@@ -10,35 +15,37 @@ import type { DecryptUpdate } from './gateway/api.ts'
 import { foldedLimbs, type Shape, shapeOf } from './handle.ts'
 import type { JobOptions } from './job-queue.ts'
 import { at } from './lists.ts'
-import { decryptionDomain } from './network.ts'
-import type { Request } from './request.ts'
+import { committeesDomain } from './network.ts'
+import { ANYONE, type Query } from './request.ts'
 
 type AnswerGroup = DecryptUpdate['answers'][number]
 type SealedShare = AnswerGroup['shares'][number]
 
-/** One key node's share of the request, for the ciphertexts that it says were accepted. */
-type Answer = { keyNode: number; ciphertexts: Hex[]; digests: string; share: Uint8Array }
+/** One key node's share of the read, for these ciphertexts. */
+type Answer = {
+  keyNode: number
+  ciphertexts: Hex[]
+  /** The same for equal ciphertexts. */
+  group: string
+  share: Uint8Array
+  key: NonNullable<SealedShare['key']>
+  /** The gateway that brought it, and how to tell that it brought something useless. */
+  carrier: number
+  onSpoiled: (keyNode: number) => void
+}
 
-const answerTypes = {
-  Answer: [
-    { name: 'request', type: 'bytes32' },
-    { name: 'epoch', type: 'uint32' },
-    { name: 'block', type: 'uint64' },
-    { name: 'contents', type: 'bytes32' },
-  ],
-} as const
+/** Far more than key nodes make in an hour. A gateway can make up any number. */
+const MAX_CHANNELS = 256
 
 /**
- * A key node that has been repaired answers again. But a bad one can sign any number of wrong answers
- * before the right ones can exist, and each that is kept costs a verification then.
+ * Through one gateway. A key node that has been repaired answers again. But a bad one can seal any number
+ * of wrong shares before the right ones can exist, and each that is kept costs a verification then.
  */
 const ANSWERS_PER_KEY_NODE = 2
 
 export class Collector {
   /** Each key node's latest, in order of arrival. */
   readonly #answers = new Set<Answer>()
-  /** The signed answers that have come, right or wrong, so that a copy costs only its hash. */
-  readonly #heard = new Set<string>()
   /** Those that have been checked alone. */
   readonly #checked = new WeakSet<Answer>()
   #hasBatchFailed = false
@@ -48,11 +55,11 @@ export class Collector {
 
   constructor(
     private readonly context: Context,
-    private readonly request: Request,
+    private readonly query: Query,
     private readonly options: JobOptions,
   ) {
     this.#epoch = context.epochs.newest
-    const { handles, fold } = request.signed.request
+    const { handles, fold } = query.read
     this.#shapes = handles
       .map(shapeOf)
       .map((shape) => ({ ...shape, foldedLimbs: foldedLimbs(shape, fold) }))
@@ -66,42 +73,61 @@ export class Collector {
     return this.#agreeing().length >= this.#epoch.threshold
   }
 
+  /** The most key nodes whose shares came through this gateway, agree on the ciphertexts, and may yet be right. */
+  heldFrom(carrier: number): number[] {
+    const its = [...this.#answers].filter((answer) => answer.carrier === carrier)
+    return this.#agreeing(its).map(({ keyNode }) => keyNode)
+  }
+
   /**
-   * Takes one line's answers. Returns the key nodes in whose name came something that they did not
-   * sign, which may be their fault or the gateway's.
+   * Takes one line's answers. `onSpoiled` is told of the key nodes in whose name came something
+   * useless, which may be their fault or the gateway's.
    */
-  async add(groups: AnswerGroup[]): Promise<number[]> {
+  async add(groups: AnswerGroup[], carrier: number, onSpoiled: Answer['onSpoiled']) {
     if (this.context.epochs.newest.number !== this.#epoch.number) this.#answers.clear()
     this.#epoch = this.context.epochs.newest
     // One line has at most one answer from each key node, and the first that it names counts.
     const unnamed = new Set(this.#epoch.keyNodes.keys())
-    const spoiled: number[] = []
     for (const { ciphertexts, shares } of groups.slice(0, unnamed.size)) {
       const named = shares.filter(
         ({ key_node, epoch }) => epoch === this.#epoch.number && unnamed.delete(key_node),
       )
-      if (named.length === 0) continue
-      const digests = ciphertexts.map((bytes) => sha256(bytes))
-      const unheard = named.flatMap(({ block, ...answer }) => {
-        if (block !== null) return this.#ifUnheard(digests, block, answer) ?? []
-        // No ledger has a height that JSON cannot carry, and the signature cannot be checked without it.
-        spoiled.push(answer.key_node)
-        return []
-      })
-      if (unheard.length === 0) continue
-      const jobs = unheard.map(({ job }) => job)
-      const outcomes = await this.context.engine('openAnswers', jobs, this.options)
-
-      for (const [i, { keyNode }] of jobs.entries()) {
-        const share = at(outcomes, i)
-        if (share !== 'unsigned') this.#heard.add(at(unheard, i).name)
-        if (share === 'unsigned') spoiled.push(keyNode)
-        else if (share === 'malformed' || !this.#fits(ciphertexts, share))
-          this.#blame(keyNode, 'its answer is malformed')
-        else this.#keep({ keyNode, ciphertexts, digests: `${digests}`, share })
+      const opened = await this.#unseal(ciphertexts, named)
+      const group = `${ciphertexts}`.toLowerCase()
+      for (const { key_node: keyNode, key } of named) {
+        const share = opened.get(keyNode)
+        if (!key || !share) onSpoiled(keyNode)
+        else {
+          const answer = { keyNode, ciphertexts, group, share, key, carrier, onSpoiled }
+          if (share.length === this.#shareLength()) this.#keep(answer)
+          else await this.#convict([answer], 'its answer is malformed')
+        }
       }
     }
-    return spoiled
+  }
+
+  /** The shares that open, by their key nodes. */
+  async #unseal(ciphertexts: Hex[], sealed: SealedShare[]) {
+    const [{ secretKey, channels }, shares] = [
+      this.query.key,
+      new Map<number, Uint8Array | undefined>(),
+    ]
+    const keyed = sealed.flatMap(({ key, ...rest }) => (key ? [{ ...rest, key: key.key }] : []))
+    if (keyed.length === 0 || !this.#fits(ciphertexts)) return shares
+    const answers = keyed.map(({ key_node, key, sealed }) => ({
+      keyNode: key_node,
+      answerKey: hexToBytes(key),
+      channel: channels.get(key),
+      sealed: hexToBytes(sealed),
+    }))
+    const job = { ...this.#reading(ciphertexts), secretKey, answers }
+    const outcomes = await this.context.engine('openAnswers', job, this.options)
+    if (channels.size > MAX_CHANNELS) channels.clear()
+    for (const [i, { key_node, key }] of keyed.entries()) {
+      channels.set(key, at(outcomes, i).channel)
+      shares.set(key_node, at(outcomes, i).share)
+    }
+    return shares
   }
 
   /**
@@ -118,50 +144,58 @@ export class Collector {
       const chosen = this.#chosen()
       const doubted = chosen.filter(isInDoubt)
       if (doubted.length > 0) {
-        this.#dropWrong(doubted, await engine('checkShares', this.#job(doubted), this.options))
+        await this.#dropWrong(
+          doubted,
+          await engine('checkShares', this.#job(doubted), this.options),
+        )
         continue
       }
       const outcome = await engine('openShares', this.#job(chosen), this.options)
       if ('plaintexts' in outcome) {
         // A threshold vouches for these ciphertexts, so any others are wrong.
-        for (const { keyNode, digests } of this.#answers)
-          if (digests !== at(chosen, 0).digests) this.#blame(keyNode, 'its ciphertext is wrong')
+        const others = [...this.#answers].filter(({ group }) => group !== at(chosen, 0).group)
+        await this.#convict(others, 'its ciphertext is wrong')
         return outcome.plaintexts
       }
       this.#hasBatchFailed = true
-      this.#dropWrong(chosen, outcome.wrongKeyNodes)
+      await this.#dropWrong(chosen, outcome.wrongKeyNodes)
     }
     return undefined
   }
 
   /** For answers that agree on the ciphertexts. */
   #job(answers: Answer[]): OpenJob {
+    const shares = answers.map(({ keyNode, share }) => ({ keyNode, bytes: share }))
+    return { ...this.#reading(at(answers, 0).ciphertexts), shares }
+  }
+
+  #reading(ciphertexts: Hex[]): Omit<OpenJob, 'shares'> {
     return {
       publicKeys: this.#epoch.publicKeys,
-      requestId: hexToBytes(this.request.id),
+      requestId: hexToBytes(this.query.id),
       subjects: this.#shapes.map(({ bound, foldedLimbs }, i) => ({
-        handle: hexToBytes(at(this.request.signed.request.handles, i)),
+        handle: hexToBytes(at(this.query.read.handles, i)),
         bound,
-        ciphertext: hexToBytes(at(at(answers, 0).ciphertexts, i)),
+        ciphertext: hexToBytes(at(ciphertexts, i)),
         foldedLimbs,
       })),
-      shares: answers.map(({ keyNode, share }) => ({ keyNode, bytes: share })),
     }
   }
 
   #dropWrong(checked: Answer[], wrongKeyNodes: number[]) {
-    for (const answer of checked) {
-      this.#checked.add(answer)
-      if (!wrongKeyNodes.includes(answer.keyNode)) continue
-      this.#answers.delete(answer)
-      this.#blame(answer.keyNode, 'its share is wrong')
-    }
+    for (const answer of checked) this.#checked.add(answer)
+    const wrong = checked.filter(({ keyNode }) => wrongKeyNodes.includes(keyNode))
+    return this.#convict(wrong, 'its share is wrong')
   }
 
   #keep(answer: Answer) {
+    const its = [...this.#answers].filter(
+      ({ keyNode, carrier }) => keyNode === answer.keyNode && carrier === answer.carrier,
+    )
+    if (its.some(({ share }) => equalBytes(share, answer.share))) return
     this.#answers.add(answer)
-    const its = [...this.#answers].filter(({ keyNode }) => keyNode === answer.keyNode)
-    for (const older of its.slice(0, -ANSWERS_PER_KEY_NODE)) this.#answers.delete(older)
+    for (const older of [...its, answer].slice(0, -ANSWERS_PER_KEY_NODE))
+      this.#answers.delete(older)
   }
 
   #chosen() {
@@ -169,52 +203,50 @@ export class Collector {
   }
 
   /** The most key nodes that answered about the same ciphertexts, each with its first answer. */
-  #agreeing(): Answer[] {
+  #agreeing(among: Iterable<Answer> = this.#answers): Answer[] {
     const groups = new Map<string, Answer[]>()
-    for (const answer of this.#answers) {
-      const group = groups.get(answer.digests) ?? []
+    for (const answer of among) {
+      const group = groups.get(answer.group) ?? []
       if (group.every(({ keyNode }) => keyNode !== answer.keyNode))
-        groups.set(answer.digests, [...group, answer])
+        groups.set(answer.group, [...group, answer])
     }
     return [...groups.values()].sort((a, b) => b.length - a.length)[0] ?? []
   }
 
-  #ifUnheard(digests: Hex[], block: number, answer: Omit<SealedShare, 'block'>) {
-    const [{ network }, { id, key }] = [this.context, this.request]
-    const contents = sha256(concat([...digests, sha256(answer.sealed)]))
-    const hash = hashTypedData({
-      domain: decryptionDomain(network),
-      types: answerTypes,
-      primaryType: 'Answer',
-      message: { request: id, epoch: answer.epoch, block: BigInt(block), contents },
-    })
-    const name = `${answer.key_node} ${hash}`
-    if (this.#heard.has(name)) return undefined
-    const job = {
-      hash: hexToBytes(signedHash(decryptionDomain(network), hash, answer.path)),
-      signature: hexToBytes(answer.signature),
-      keyNode: answer.key_node,
-      address: hexToBytes(at(this.#epoch.keyNodes, answer.key_node)),
-      key,
-      requestId: hexToBytes(id),
-      sealed: hexToBytes(answer.sealed),
-    }
-    return { name, job }
-  }
-
-  /** Whether an answer has the shape of the request. */
-  #fits(ciphertexts: Hex[], share: Uint8Array): boolean {
-    const left = this.#shapes.reduce(
-      (count, { limbs, foldedLimbs }) => count + limbs + 1 - foldedLimbs,
-      0,
-    )
+  /** Whether these have the shapes of the read's handles. */
+  #fits(ciphertexts: Hex[]): boolean {
     const fits = ({ limbs }: Shape, i: number) =>
-      size(ciphertexts[i] ?? '0x') === 2 * ELEMENT_BYTES * limbs
-    return share.length === shareLength(left) && this.#shapes.every(fits)
+      size(at(ciphertexts, i)) === 2 * ELEMENT_BYTES * limbs
+    return ciphertexts.length === this.#shapes.length && this.#shapes.every(fits)
   }
 
-  #blame(keyNode: number, reason: string) {
-    this.context.liars.add(keyNode)
-    this.context.onFault?.({ role: 'keyNode', index: keyNode, reason })
+  #shareLength() {
+    return shareLength(this.#shapes.reduce((sum, it) => sum + it.limbs + 1 - it.foldedLimbs, 0))
+  }
+
+  /** Drops wrong shares, and blames each on its key node or its carrier. */
+  async #convict(answers: Answer[], reason: string) {
+    for (const answer of answers) {
+      this.#answers.delete(answer)
+      if (!(await this.#isItsOwn(answer))) answer.onSpoiled(answer.keyNode)
+      else {
+        this.context.liars.add(answer.keyNode)
+        this.context.onFault?.({ role: 'keyNode', index: answer.keyNode, reason })
+      }
+    }
+  }
+
+  async #isItsOwn({ keyNode, key: { key, signature } }: Answer) {
+    // Everybody has the key of a public read, so anybody could have sealed its shares.
+    if (this.query.reader === ANYONE) return false
+    const hash = hashTypedData({
+      domain: committeesDomain(this.context.network),
+      types: { AnswerKey: [{ name: 'key', type: 'bytes32' }] },
+      primaryType: 'AnswerKey',
+      message: { key },
+    })
+    const address = hexToBytes(at(this.#epoch.keyNodes, keyNode))
+    const job = { hash: hexToBytes(hash), signature: hexToBytes(signature), address }
+    return this.context.engine('isSigned', job, this.options)
   }
 }

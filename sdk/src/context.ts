@@ -11,9 +11,10 @@ import { KeyNotActiveError } from './errors.ts'
 import { GatewayRanking } from './gateway/ranking.ts'
 import { type ReadLimiter, readLimiterFor } from './gateway/read-limiter.ts'
 import type { Network } from './network.ts'
+import { Permits } from './permit.ts'
 import { verifyNetwork } from './platform.ts'
 
-/** A node that was passed over. A key node is named only for an answer that it signed. */
+/** A node that was passed over. A key node is named only for a wrong share under a key that it signed. */
 export type Fault = { role: 'gateway' | 'keyNode'; index: number; reason: string }
 
 export type VeilConfig = {
@@ -46,7 +47,8 @@ export type Context = {
   onFault?: (fault: Fault) => void
   gateways: GatewayRanking
   reads: ReadLimiter
-  /** The key nodes that have signed a wrong answer to this client. */
+  permits: Permits
+  /** The key nodes that have sealed a wrong share to this client. */
   liars: Set<number>
   /** Resolves once the ledger is known to hold the network's genuine contracts. */
   verified: (signal?: AbortSignal) => Promise<void>
@@ -73,6 +75,7 @@ export function createContext(client: Client, config: VeilConfig): Context {
     onFault,
     gateways,
     reads,
+    permits: new Permits(client, network),
     liars,
     verified,
     publicKeys,

@@ -1,8 +1,8 @@
 /** Where the heavy cryptography runs: on the caller's thread, or on Web Workers. */
 
-import { openAnswers } from './cipher/answer.ts'
+import { isSigned, openAnswers } from './cipher/answer.ts'
 import { decodeLimbs, searchPart } from './cipher/decode.ts'
-import { encryptInput, verifyInput } from './cipher/input.ts'
+import { encryptBatch, encryptInput, verifyBatch, verifyInput } from './cipher/input.ts'
 import { checkShares, openShares } from './cipher/share.ts'
 import { warmUp } from './cipher/warm-up.ts'
 import { loadCipher } from './cipher/wasm.ts'
@@ -12,7 +12,10 @@ import { type JobOptions, JobQueue } from './job-queue.ts'
 const JOBS = {
   encryptInput,
   verifyInput,
+  encryptBatch,
+  verifyBatch,
   openAnswers,
+  isSigned,
   checkShares,
   openShares,
   decodeLimbs,

@@ -111,6 +111,16 @@ export class ValueOutOfRangeError extends VeilError {
   }
 }
 
+export class CheckFailedError extends VeilError {
+  override name = 'CheckFailedError'
+  constructor() {
+    super(
+      "A table's check is not zero, so it has no value that key nodes would sign.",
+      'What it checks is false, or the proof of its inputs was rejected. Asking again changes nothing.',
+    )
+  }
+}
+
 export class CarriesTooLargeError extends VeilError {
   override name = 'CarriesTooLargeError'
   constructor(handle: string) {

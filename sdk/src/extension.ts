@@ -1,4 +1,4 @@
-import type { Address, Client } from 'viem'
+import type { Address, Client, Hex } from 'viem'
 import {
   type App,
   type DeployAppParameters,
@@ -28,8 +28,10 @@ import {
   type Witness,
 } from './actions/encryptCarries.ts'
 import {
+  type EncryptBatchParameters,
   type EncryptedInput,
   type EncryptInputParameters,
+  encryptBatch,
   encryptInput,
 } from './actions/encryptInput.ts'
 import {
@@ -82,6 +84,8 @@ export type VeilActions = {
   sponsorApp: (parameters: QuotaParameters) => Promise<void>
   /** Encrypts a number, with proofs that hold for one contract and one sender. Nothing is sent. */
   encryptInput: (parameters: EncryptInputParameters) => Promise<EncryptedInput>
+  /** The same for all inputs of a table, with one proof. It gives the contract's `bytes` argument. */
+  encryptBatch: (parameters: EncryptBatchParameters) => Promise<Hex>
   /** Reads sums, and encrypts what `Veil.normalize` needs to show them without their parts. */
   encryptCarries: (parameters: EncryptCarriesParameters) => Promise<Carries[]>
   /** Reads a value, and encrypts what `Veil.checkNotNegative` needs for it. */
@@ -160,6 +164,7 @@ export function veilActions(config: VeilConfig) {
       requestQuota: onceVerified(requestQuota),
       sponsorApp: onceVerified(sponsorApp),
       encryptInput: onceVerified(encryptInput),
+      encryptBatch: onceVerified(encryptBatch),
       encryptCarries: waiting(encryptCarries),
       encryptWitness: waiting(encryptWitness),
       checkInputs: onceVerified(checkInputs),

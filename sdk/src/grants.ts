@@ -1,12 +1,22 @@
 /** The lists of permanent grants. The ledger keeps only their hashes, so a request shows them. */
 
-import { type Block, type Hash, isAddressEqual, parseEventLogs } from 'viem'
+import { type Address, type Block, type Hash, type Hex, isAddressEqual, parseEventLogs } from 'viem'
 import { getBlock, getContractEvents, getTransactionReceipt, readContract } from 'viem/actions'
 import { decryptionAbi, executorAbi } from './abi.ts'
-import { getAncestorHash, getNewestBlock, MAX_FORK_BLOCKS, untilFound } from './blocks.ts'
+import {
+  type BlockId,
+  getAncestorHash,
+  getNewestBlock,
+  MAX_FORK_BLOCKS,
+  untilFound,
+} from './blocks.ts'
 import type { Context } from './context.ts'
-import { Gateway, type SignedRequest } from './gateway/api.ts'
+import { Gateway } from './gateway/api.ts'
 import type { Handle } from './handle.ts'
+import { at } from './lists.ts'
+import { executorsOf, newestContracts } from './platform.ts'
+import type { Query } from './request.ts'
+import { rowGrants, tableOf } from './table.ts'
 
 /** Operators may not have heard of a handle this new, so these blocks are searched without asking. */
 const RECENT_BLOCKS = 16n
@@ -50,14 +60,14 @@ export function neededGrants(handles: List, lists: readonly List[]): Handle[][] 
  */
 export async function findGrants(
   { ledger, network }: Context,
-  { request: { reader, handles, grants } }: SignedRequest,
+  { reader, read: { handles, grants } }: Pick<Query, 'reader' | 'read'>,
   signal: AbortSignal,
 ): Promise<Handle[][] | undefined> {
   const finalized = await getBlock(ledger, { blockTag: 'finalized' })
   const head = await getNewestBlock(ledger, 'latest')
-  const answers = await untilFound(() =>
+  const answers = await untilFound(async () =>
     readContract(ledger, {
-      address: network.contracts.decryption,
+      address: (await newestContracts(ledger, network, { blockHash: head.hash })).decryption,
       abi: decryptionAbi,
       functionName: 'mayRead',
       args: [handles.map((handle) => ({ reader, handles: [handle], grants }))],
@@ -67,8 +77,11 @@ export async function findGrants(
   const denied = handles.filter((_, i) => !answers[i]?.isAllowed)
   const missing = new Set(denied.map((handle) => handle.toLowerCase() as Handle))
   const found: List[] = []
+  const rows = await findRows(ledger, network, head, reader, handles)
+  for (const handle of rows.flatMap(({ allowed }) => allowed))
+    missing.delete(handle.toLowerCase() as Handle)
 
-  const { executor } = network.contracts
+  const executors = executorsOf(network)
   const event = {
     abi: executorAbi,
     eventName: 'GrantedForever',
@@ -81,7 +94,7 @@ export async function findGrants(
   const search = async (at: { fromBlock: bigint; toBlock: bigint } | { blockHash: Hash }) => {
     signal.throwIfAborted()
     const logs = await untilFound(() =>
-      getContractEvents(ledger, { ...event, address: executor, ...at }),
+      getContractEvents(ledger, { ...event, address: executors, ...at }),
     )
     for (const { args } of logs) note(args.handles)
   }
@@ -94,7 +107,10 @@ export async function findGrants(
       for (const hash of transactions) {
         if (missing.size === 0 || signal.aborted) return
         const receipt = await getTransactionReceipt(ledger, { hash }).catch(() => undefined)
-        const logs = receipt?.logs.filter(({ address }) => isAddressEqual(address, executor)) ?? []
+        const logs =
+          receipt?.logs.filter(({ address }) =>
+            executors.some((it) => isAddressEqual(address, it)),
+          ) ?? []
         for (const { args } of parseEventLogs({ ...event, logs })) note(args.handles)
       }
     })
@@ -167,7 +183,39 @@ export async function findGrants(
     }
     last = first - 1n
   }
-  return neededGrants(handles, [...found, ...grants])
+  return [...rows.flatMap(({ lists }) => lists), ...neededGrants(handles, [...found, ...grants])]
+}
+
+/** What the rules of these handles' tables let `reader` read. The executor knows each table's block. */
+export async function findRows(
+  ledger: Context['ledger'],
+  network: Context['network'],
+  head: BlockId,
+  reader: Address,
+  handles: List,
+) {
+  const ids = new Set(handles.flatMap((handle) => tableOf(handle) ?? []))
+  if (ids.size === 0) return []
+  const { executor } = await newestContracts(ledger, network, { blockHash: head.hash })
+  if (executor !== executorsOf(network).at(-1)) return []
+  const contract = { address: executor, abi: executorAbi } as const
+  const find = async (id: Hex) => {
+    const [, block] = await untilFound(() =>
+      readContract(ledger, {
+        ...contract,
+        functionName: 'tableOf',
+        args: [id],
+        blockHash: head.hash,
+      }),
+    )
+    if (block === 0n) return []
+    const blockHash = await getAncestorHash(ledger, head, block)
+    const event = { ...contract, eventName: 'TableRan', args: { id }, strict: true } as const
+    const logs = await untilFound(() => getContractEvents(ledger, { ...event, blockHash }))
+    const { args } = at(logs, 0)
+    return [{ app: args.app, ...rowGrants(args, reader, handles) }]
+  }
+  return (await Promise.all([...ids].map(find))).flat()
 }
 
 const min = (a: bigint, b: bigint) => (a < b ? a : b)

@@ -22,13 +22,15 @@ export const MAX_LIMBS = 8
 export const INPUT_BOUND = 255n
 const MAX_BOUND = 1n << 42n
 const HASH_BYTES = 25
+/** Set in the width of a table's handles, whose hash ends in a row and a step. */
+export const IN_TABLE = 0x80
 
 /** What a handle says publicly about its value. */
 export type Shape = { limbs: number; bound: bigint }
 
 export function shapeOf(handle: string): Shape {
   if (!/^0x[0-9a-f]{64}$/i.test(handle)) throw new InvalidHandleError(handle)
-  const limbs = hexToNumber(slice(handle as Hex, HASH_BYTES, HASH_BYTES + 1))
+  const limbs = hexToNumber(slice(handle as Hex, HASH_BYTES, HASH_BYTES + 1)) & ~IN_TABLE
   const bound = hexToBigInt(slice(handle as Hex, HASH_BYTES + 1))
   if (limbs < 1 || limbs > MAX_LIMBS || bound > MAX_BOUND) throw new InvalidHandleError(handle)
   return { limbs, bound }

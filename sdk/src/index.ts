@@ -13,7 +13,11 @@ export type {
   EncryptWitnessParameters,
   Witness,
 } from './actions/encryptCarries.ts'
-export type { EncryptedInput, EncryptInputParameters } from './actions/encryptInput.ts'
+export type {
+  EncryptBatchParameters,
+  EncryptedInput,
+  EncryptInputParameters,
+} from './actions/encryptInput.ts'
 export type { HandleParameters, HandleProof } from './actions/handles.ts'
 export type {
   CheckInputsParameters,
@@ -57,6 +61,7 @@ export type { WaitOptions } from './gateway/wait.ts'
 export { type Handle, type Shape, shapeOf } from './handle.ts'
 export { ledgerChain, ledgerUrls, type Member, type Network } from './network.ts'
 export { parseNetwork } from './network-file.ts'
+export { executorsOf, newestContracts } from './platform.ts'
 export { describeProgress, type Progress, type Stage } from './progress.ts'
 export { uniqueSuffix, waitForReceipt } from './receipts.ts'
 export { getCappedFees } from './transact.ts'

@@ -17,7 +17,7 @@ const SHARED_KEYS = {
 export const CONTRACT_KEYS = { ...SHARED_KEYS, releases: 'releases', executor: 'executor' }
 export const FOUNDING_KEYS = { ...SHARED_KEYS, keyGeneration: 'key_generation' }
 
-/** The contracts with which a network of the first release began. Its executor is still the same. */
+/** The contracts with which a network of the first release began. Its executor is still the first. */
 export type Founding = Record<keyof typeof FOUNDING_KEYS, Address> & {
   /** The block of the upgrade. */
   since: bigint
@@ -82,12 +82,18 @@ export function ledgerChain(network: Network): Chain {
   })
 }
 
-/** The EIP-712 domain of what readers and key nodes sign. */
+/** The EIP-712 domain of requests, and of public values. */
 export const decryptionDomain = (network: Network) => ({
   name: 'Veilpay',
   version: '1',
   chainId: network.chainId,
   verifyingContract: network.contracts.decryption,
+})
+
+/** That of permits, and of key nodes' answer keys. */
+export const committeesDomain = (network: Network) => ({
+  ...decryptionDomain(network),
+  verifyingContract: network.contracts.committees,
 })
 
 /** What the proofs of this network's inputs are bound to. It is zero unless the network was upgraded. */

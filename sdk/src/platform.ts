@@ -21,7 +21,15 @@ import {
   zeroHash,
 } from 'viem'
 import { call, readContract } from 'viem/actions'
-import { checkpointsAbi, committeesAbi, firstCodes, NetworkProbe, platform } from './artifacts.ts'
+import {
+  checkpointsAbi,
+  committeesAbi,
+  executorAbi,
+  firstCodes,
+  NetworkProbe,
+  platform,
+  releasesAbi,
+} from './artifacts.ts'
 import { readLasting, readNewest } from './blocks.ts'
 import { UnverifiedNetworkError } from './errors.ts'
 import { at } from './lists.ts'
@@ -73,56 +81,107 @@ export function checkAddresses(network: Network): Creation[] {
   ])
   // The addresses follow from the code that a network began with, whatever it runs now.
   const candidates = firstCodes.map((code) => beginWith(code, network, founders))
-  const { releases, made } =
+  const { releases, made, hasTables } =
     candidates.find((it) => isAddressEqual(it.releases, contracts.releases)) ?? at(candidates, 0)
   creations.push(...made)
-  const proxies = [
-    ['committees', founders],
-    ['checkpoints', encode('address', founding?.checkpoints ?? zeroAddress)],
-  ] as const
-  for (const [name, wiring] of proxies) {
-    const args = encode(
-      'address, address, bytes32, bytes',
-      zeroAddress,
-      releases,
-      codeName(name),
-      wiring,
-    )
-    expect(
-      name,
-      contracts[name],
-      create(name, 'Proxy', { _releases: releases, _name: codeName(name) }, args),
-    )
-  }
+  const proxy = (name: keyof Network['contracts'], wiring: Hex) =>
+    expect(name, contracts[name], createProxy(create, releases, name, zeroAddress, wiring))
+  proxy('committees', founders)
+  proxy('checkpoints', encode('address', founding?.checkpoints ?? zeroAddress))
   expect('releases', contracts.releases, releases)
-  if (!founding) checkExecutor(network, contracts, creations)
-  checkAppContracts(network, contracts, creations)
+  // A network that has an executor already keeps it first, since every handle names it.
+  if (hasTables && !founding) {
+    proxy('executor', setupOf(network, zeroAddress))
+    proxy('decryption', encode('address', contracts.executor))
+  } else {
+    if (!founding) checkExecutor(network, contracts, creations)
+    checkDecryption(network, contracts, creations)
+  }
+  checkRegistry(contracts, creations)
   return creations
 }
 
-function beginWith(
-  { plain, payroll }: (typeof firstCodes)[number],
-  { contracts }: Network,
-  founders: Hex,
-) {
+const createProxy = (
+  create: ReturnType<typeof factory>,
+  releases: Address,
+  name: string,
+  decryption: Address,
+  wiring: Hex,
+) =>
+  create(
+    name,
+    'Proxy',
+    { _releases: releases, _name: codeName(name) },
+    encode('address, address, bytes32, bytes', decryption, releases, codeName(name), wiring),
+  )
+
+const setupOf = ({ registrar, contracts }: Network, registry: Address) =>
+  encode('address, address, address', registrar ?? zeroAddress, contracts.checkpoints, registry)
+
+/** An executor, and the Decryption contract that asks it. */
+export type Executing = { executor: Address; decryption: Address }
+
+const seconds = new WeakMap<Network, Executing | undefined>()
+
+/**
+ * Where a network that began with an executor that cannot change gets its second pair. Handles,
+ * inputs and signatures go on naming the first.
+ */
+export function secondOf(network: Network): Executing | undefined {
+  if (seconds.has(network)) return seconds.get(network)
+  const { factory: from, committees, releases, appRegistry, ...first } = network.contracts
+  const executorBy = (creator: Address, registry: Address) =>
+    createProxy(factory(creator, []), releases, 'executor', zeroAddress, setupOf(network, registry))
+  const executor = executorBy(committees, appRegistry)
+  const [create, wiring] = [factory(committees, []), encode('address', executor)]
+  const decryption = createProxy(create, releases, 'decryption', first.decryption, wiring)
+  const canChange = isAddressEqual(first.executor, executorBy(from, zeroAddress))
+  seconds.set(network, canChange ? undefined : { executor, decryption })
+  return seconds.get(network)
+}
+
+/** Each one whose events count. */
+export const executorsOf = (network: Network): Address[] =>
+  [network.contracts, secondOf(network) ?? []].flat().map(({ executor }) => executor)
+
+/** The pair whose views answer for all of the network's at that block. */
+export async function newestContracts(
+  ledger: Client,
+  network: Network,
+  at: object = {},
+): Promise<Executing> {
+  const second = secondOf(network)
+  if (!second) return network.contracts
+  const releases = { address: network.contracts.releases, abi: releasesAbi, ...at }
+  const args = [codeName('second executor')] as const
+  const listed = await readContract(ledger, { ...releases, functionName: 'codeOf', args })
+  return isAddressEqual(listed, second.executor) ? second : network.contracts
+}
+
+/** The same executor, as `readContract` takes it. */
+export async function newestExecutor<At extends object>(ledger: Client, network: Network, at: At) {
+  const { executor } = await newestContracts(ledger, network, at)
+  return { address: executor, abi: executorAbi, ...at }
+}
+
+function beginWith(codes: (typeof firstCodes)[number], { contracts }: Network, founders: Hex) {
   const addressOf = (bytecodeHash: Hex) =>
     getCreate2Address({ from: contracts.factory, salt: zeroHash, bytecodeHash })
-  const made: Creation[] = plain.map(({ name, creation, runtime }) => ({
-    name: `${name}' code`,
-    address: addressOf(creation),
-    codeHash: () => runtime,
-  }))
-  // Of payroll only the address is checked, which spares every page the 100 KB of its code.
+  // Of code in modules only the address is checked, which spares every page its 150 KB.
+  const made: Creation[] = codes.flatMap(({ name, creation, runtime }) =>
+    runtime ? { name: `${name}' code`, address: addressOf(creation), codeHash: () => runtime } : [],
+  )
   const table = encode(
     'bytes32[], address[], bytes',
-    [...plain.map(({ name }) => name), 'payroll'].map(codeName),
-    [...made.map(({ address }) => address), addressOf(payroll)],
+    codes.map(({ name }) => codeName(name)),
+    codes.map(({ creation }) => addressOf(creation)),
     founders,
   )
   const create = factory(contracts.factory, made)
   return {
     releases: create('releases', 'Releases', { committees: contracts.committees }, table),
     made,
+    hasTables: codes.some(({ name }) => name === 'executor'),
   }
 }
 
@@ -159,7 +218,8 @@ function checkFounding(network: Network, founding: Founding): Creation[] {
       create(`founding.${name}`, artifact, immutables, args),
     )
   checkExecutor(network, founding, creations)
-  checkAppContracts(network, founding, creations)
+  checkDecryption(network, founding, creations)
+  checkRegistry(founding, creations)
   return creations
 }
 
@@ -172,14 +232,14 @@ function checkExecutor(
   const args = encode('address, address', registrar, checkpoints)
   const executor = factory(beside.factory, creations)(
     'executor',
-    'Executor',
+    'FirstExecutor',
     { registrar, checkpoints },
     args,
   )
   expect('executor', network.contracts.executor, executor)
 }
 
-function checkAppContracts(
+function checkDecryption(
   network: Network,
   named: Founding | Network['contracts'],
   creations: Creation[],
@@ -192,8 +252,12 @@ function checkAppContracts(
   expect(
     'decryption',
     decryption,
-    create('decryption', 'Decryption', { executor, committees }, args),
+    create('decryption', 'FirstDecryption', { executor, committees }, args),
   )
+}
+
+function checkRegistry(named: Founding | Network['contracts'], creations: Creation[]) {
+  const [create, { decryption }] = [factory(named.factory, creations), named]
   expect(
     'appRegistry',
     named.appRegistry,

@@ -14,6 +14,8 @@ import {
 import { executorAbi } from './abi.ts'
 import { at } from './lists.ts'
 import type { Network } from './network.ts'
+import { executorsOf } from './platform.ts'
+import { batchOf } from './table.ts'
 
 const VERSION = 1
 const INPUT = 0
@@ -24,10 +26,21 @@ const STEP_BYTES = [22, 9, 5, 5, 3, 5, 3, 3]
 type Program = { app: Address; code: Hex; inputs: readonly Hex[]; results: Hex }
 
 /** Each input that the executor took in among these logs, with all that its proof is checked against. */
-export const inputsIn = (logs: Log[], { contracts }: Network) =>
-  parseEventLogs({ abi: executorAbi, eventName: 'ProgramRan', logs })
-    .filter(({ address }) => isAddressEqual(address, contracts.executor))
-    .flatMap(({ args }) => inputsOf(args))
+export const inputsIn = (logs: Log[], network: Network) =>
+  parseEventLogs({ abi: executorAbi, eventName: 'ProgramRan', logs: own(logs, network) }).flatMap(
+    ({ args }) => inputsOf(args),
+  )
+
+/** The same for the inputs of tables, which have one proof each. */
+export const batchesIn = (logs: Log[], network: Network) =>
+  parseEventLogs({ abi: executorAbi, eventName: 'TableRan', logs: own(logs, network) })
+    .map(({ args }) => batchOf(args))
+    .filter(({ widths }) => widths.length > 0)
+
+function own(logs: Log[], network: Network) {
+  const executors = executorsOf(network)
+  return logs.filter(({ address }) => executors.some((it) => isAddressEqual(it, address)))
+}
 
 function inputsOf({ app, code, inputs, results }: Program) {
   const bytes = hexToBytes(code)

@@ -1,7 +1,8 @@
-/** Signing decryption requests. */
+/** Signing requests, for reads that go on the ledger. */
 
 import {
   type Account,
+  type Address,
   bytesToHex,
   concat,
   type Hex,
@@ -15,24 +16,29 @@ import {
 } from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
 import { signTypedData } from 'viem/actions'
-import { generateSealingKey, type SealingKey, sealingKeyOf } from './cipher/seal.ts'
+import { generateSessionKey, type SessionKey, sessionKeyOf } from './cipher/session-key.ts'
 import type { Context } from './context.ts'
 import { RequestRejectedError } from './errors.ts'
-import type { SignedRequest } from './gateway/api.ts'
+import type { Read, SignedRequest } from './gateway/api.ts'
 import { at } from './lists.ts'
 import { decryptionDomain } from './network.ts'
+import type { Permit } from './permit.ts'
 
 export const MAX_REQUEST_HANDLES = 32
-/**
- * A direct read is answered only if its grant is final by then, so this must outlast any chain's
- * finality. A request that is in a block by then does not expire. The Rust client has the same.
- */
-export const LIFETIME_S = 3600
+/** A request that is in a block by then does not expire. The Rust client has the same. */
+const LIFETIME_S = 3600
 
-export type Request = { id: Hex; signed: SignedRequest; key: SealingKey }
+/** The reader of public values. */
+export const ANYONE = '0xA51250c6177ff3aa689d16ca115cB854AC246709'
 
-/** What a request is for, and how it is to be served. The reader signs all of it. */
-export type Terms = Pick<SignedRequest['request'], 'handles' | 'grants' | 'via' | 'fold'>
+/** A read, as it is sent. */
+export type Query = {
+  id: Hex
+  reader: Address
+  read: Read
+  key: SessionKey
+  way: { permit: Permit } | { request: SignedRequest }
+}
 
 const types = {
   Request: [
@@ -56,11 +62,11 @@ const pairTypes = {
 
 /** A request for each of one or two batches, under one signature. The wallet shows every handle. */
 export async function signRequests(
-  { client, network }: Context,
+  { client, network, permits }: Context,
   account: Account,
-  batches: readonly Terms[],
-  { expiry = Math.floor(Date.now() / 1000) + LIFETIME_S, makeKey = generateSealingKey } = {},
-): Promise<Request[]> {
+  batches: readonly Read[],
+  { expiry = permits.now() + LIFETIME_S, makeKey = generateSessionKey } = {},
+): Promise<Query[]> {
   const [domain, reader] = [decryptionDomain(network), account.address]
   const drafts = batches.map((terms) => {
     const key = makeKey()
@@ -70,7 +76,7 @@ export async function signRequests(
       publicKey: bytesToHex(key.publicKey),
       expiry: BigInt(expiry),
       grants: terms.grants,
-      viaLedger: terms.via === 'ledger',
+      viaLedger: true,
       isFolded: terms.fold === 'high',
     }
     return {
@@ -91,9 +97,7 @@ export async function signRequests(
         message: { first: first.message, second: second.message },
       })
     : signTypedData(client, { account, ...first.typedData }))
-  if (!/^0x.{128}(0[01]|1[bc])$/i.test(given)) throw new RequestRejectedError('forged')
-  // Some hardware wallets end a signature in 0 or 1, where contracts expect 27 or 28.
-  const signature = serializeSignature(parseSignature(given))
+  const signature = asContractsTakeIt(given)
   const inPair = (place: number) => {
     const other = hashStruct({ types, primaryType: 'Request', data: at(drafts, 1 - place).message })
     return concat([signature, numberToHex(place, { size: 1 }), other])
@@ -101,12 +105,22 @@ export async function signRequests(
 
   return drafts.map(({ key, terms, typedData, message: { publicKey } }, place) => ({
     id: hashTypedData(typedData),
+    reader,
+    read: terms,
     key,
-    signed: {
-      request: { ...terms, reader, public_key: publicKey, expiry },
-      signature: second ? inPair(place) : signature,
+    way: {
+      request: {
+        request: { ...terms, reader, public_key: publicKey, expiry, via: 'ledger' },
+        signature: second ? inPair(place) : signature,
+      },
     },
   }))
+}
+
+/** Some hardware wallets end a signature in 0 or 1, where contracts expect 27 or 28. */
+export function asContractsTakeIt(signature: Hex): Hex {
+  if (!/^0x.{128}(0[01]|1[bc])$/i.test(signature)) throw new RequestRejectedError('forged')
+  return serializeSignature(parseSignature(signature))
 }
 
 /**
@@ -114,12 +128,11 @@ export async function signRequests(
  * once, and a stranger who asks for the same value only joins it. Its keys are no secret, and the
  * ledger lets its reader read nothing but public values.
  */
-export async function publicRequest(context: Context, handle: Terms['handles'][number]) {
+export async function publicRequest(context: Context, handle: Read['handles'][number]) {
   const secret = sha256(stringToHex('veilpay/anyone'))
   const makeKey = () =>
-    sealingKeyOf(sha256(concat([stringToHex('veilpay/sealing-key'), secret]), 'bytes'))
-  // Key nodes sign only the values of a request that is on the ledger.
-  const terms: Terms = { handles: [handle], grants: [], via: 'ledger', fold: 'high' }
+    sessionKeyOf(sha256(concat([stringToHex('veilpay/sealing-key'), secret]), 'bytes'))
+  const terms: Read = { handles: [handle], grants: [], fold: 'high' }
   const fixed = { expiry: Number.MAX_SAFE_INTEGER, makeKey }
   return at(await signRequests(context, privateKeyToAccount(secret), [terms], fixed), 0)
 }

@@ -1,23 +1,23 @@
-/** Sees one signed request through to verified values. The gateways choose its way. */
+/** Sees one read through to verified values. */
 
-import { getBlock, readContract } from 'viem/actions'
-import { decryptionAbi } from './abi.ts'
-import { type BlockId, getNewestBlock, untilFound } from './blocks.ts'
+import { beyondBound } from './cipher/decode.ts'
 import type { Plaintext } from './cipher/share.ts'
 import { Collector } from './collector.ts'
 import type { Context } from './context.ts'
 import { decodeInParts } from './decoding.ts'
 import type { Priority } from './engine.ts'
-import { AccessDeniedError, RequestExpiredError, type VeilError } from './errors.ts'
+import { CheckFailedError } from './errors.ts'
 import { type DecryptUpdate, GatewayError } from './gateway/api.ts'
+import { type Asked, Asking } from './gateway/asking.ts'
 import { type Call, raceGateways } from './gateway/race.ts'
-import { sleep, type Wait } from './gateway/wait.ts'
+import type { Wait } from './gateway/wait.ts'
+import { at } from './lists.ts'
 import type { Progress, Stage } from './progress.ts'
-import type { Request } from './request.ts'
+import { confirmRefusal } from './refusal.ts'
+import type { Query } from './request.ts'
 
 /** An honest gateway says where a request stands within a quarter of a second. */
 const SILENCE_S = 10
-const HEAD_POLL_MS = 200
 
 type Options = {
   report: (progress: Progress) => void
@@ -36,14 +36,16 @@ export class DecryptSession {
   #absorbing: Promise<unknown> = Promise.resolve()
   /** Whether enough shares are being checked, or have opened the request. */
   #isOpening = false
+  /** By the gateway's place in the network file. */
+  readonly #asking = new Map<number, Asking>()
 
   constructor(
     private readonly context: Context,
     private readonly wait: Pick<Wait, 'signal'>,
-    private readonly request: Request,
+    private readonly query: Query,
     private readonly options: Options,
   ) {
-    this.collector = new Collector(context, request, {
+    this.collector = new Collector(context, query, {
       priority: options.priority,
       signal: wait.signal,
     })
@@ -66,46 +68,83 @@ export class DecryptSession {
       }),
     )
     const job = plaintexts.map((limbs) => limbs.map((limb) => ({ ...limb, expected })))
-    return decodeInParts(this.context.engine, job, { priority, signal })
+    return decodeInParts(this.context.engine, job, { priority, signal }).catch((error) => {
+      // Only a check can lie beyond its bound. Of a worker thread's error, only the message arrives.
+      throw error?.message === beyondBound().message ? new CheckFailedError() : error
+    })
   }
 
-  async #call({ gateway, hedge, onStage, blame }: Call): Promise<Plaintext[] | undefined> {
+  async #call(call: Call): Promise<Plaintext[] | undefined> {
     // No gateway is troubled while the shares that are here may turn out to be enough.
     if (await this.#absorbing) return undefined
 
-    const { signed } = this.request
-    const { epochs } = this.context
+    const asking = this.#asking.get(call.index) ?? new Asking()
+    this.#asking.set(call.index, asking)
+    asking.beginRound(this.context.liars, this.collector.heldFrom(call.index))
+    for (;;) {
+      const asked = asking.nextCall(this.context.epochs.newest.keyNodes.length)
+      if (!asked) {
+        call.park()
+        return void call.onStage('too_few_key_nodes')
+      }
+      const outcome = await this.#ask(call, asking, asked).finally(() => asking.onEnd(asked))
+      if (outcome !== 'ask the rest') return outcome
+    }
+  }
+
+  #lines({ gateway, index, hedge }: Call, skip: number[]) {
+    const { way, read } = this.query
+    if ('request' in way) return gateway.decrypt({ ask: { ledger: way.request }, skip, hedge })
+    const { outbox, signed: permit, tickets } = way.permit
+    return outbox.decrypt(gateway, { permit, ticket: at(tickets, index), skip, hedge }, read)
+  }
+
+  async #ask(call: Call, asking: Asking, asked: Asked) {
+    const [{ gateway, index, onStage, blame }, { epochs }] = [call, this.context]
     const { keyNodes, threshold } = epochs.newest
+    let [hasBrought, isParked] = [false, false]
     const spoiled = new Set<number>()
     const onSpoiled = (keyNode: number) => {
-      // That is more unsigned garbage than all the key nodes that can be bad could account for.
+      // That is more garbage than all the key nodes that can be bad could account for.
       const isOneTooMany = spoiled.size === keyNodes.length - threshold && !spoiled.has(keyNode)
-      if (isOneTooMany) blame('it passes on answers that no key node signed')
+      if (isOneTooMany) blame('it passes on answers that no key node sealed')
       spoiled.add(keyNode)
     }
     // Seconds are counted one by one, so that those in which this thread was busy or asleep count as one.
     let seconds = 0
     const silence = setInterval(() => ++seconds === SILENCE_S && blame('it says nothing'), 1000)
     try {
-      for await (const { stage, answers } of gateway.decrypt({ ...signed, hedge })) {
+      for await (const { stage, answers } of this.#lines(call, asked.skip)) {
         clearInterval(silence)
         // A gateway that makes an epoch up holds up only its own call.
-        const epoch = answers
-          .flatMap(({ shares }) => shares)
-          .reduce((most, { epoch }) => Math.max(most, epoch), 0)
+        const shares = answers.flatMap(({ shares }) => shares)
+        const epoch = shares.reduce((most, { epoch }) => Math.max(most, epoch), 0)
         await epochs.reach(epoch, gateway.signal)
-        const absorbed = this.#absorbing.then(() => this.#absorb(answers, onSpoiled))
+        const absorbed = this.#absorbing.then(() => this.#absorb(answers, index, onSpoiled))
         this.#absorbing = absorbed
         const opened = await absorbed
         if (opened) return opened
+        hasBrought =
+          asking.onShares(
+            asked,
+            shares.map(({ key_node }) => key_node),
+          ) || hasBrought
+        // Those that it waits for may be down, so those that it skipped must have another chance.
+        isParked ||= stage === 'too_few_key_nodes' && asked.skip.length > 0
+        if (isParked) call.park()
         onStage(stage)
+        if (stage === 'ready') break
       }
-      return undefined
+      return hasBrought && !isParked ? 'ask the rest' : undefined
     } catch (error) {
       clearInterval(silence)
       const problem = error instanceof GatewayError && error.problem
       if (problem !== 'denied' && problem !== 'expired') throw error
-      const refusal = await this.#confirmRefusal().catch(() => null)
+      const refusal = await confirmRefusal(this.context, this.query, {
+        ...this.options,
+        problem,
+        signal: this.wait.signal,
+      }).catch(() => null)
       // A ledger that fails says nothing of the gateway, which is asked again later.
       if (refusal === null) return undefined
       throw refusal ?? error
@@ -114,30 +153,13 @@ export class DecryptSession {
     }
   }
 
-  /**
-   * A gateway's refusal ends a request only if the ledger bears it out. Gives null if it cannot tell yet.
-   * A backend that stopped on an abandoned fork can pass for the head. But it makes no higher block, so
-   * a denial must hold in one of those too.
-   */
-  async #confirmRefusal() {
-    const { context, request, wait } = this
-    const { grantedIn } = this.options
-    // An endpoint that lags has yet to get the grant, or is still on a fork without it.
-    if (grantedIn && (await getNewestBlock(context.ledger, 'finalized')).number < grantedIn)
-      return null
-    const first = await getNewestBlock(context.ledger, 'latest')
-    const refusal = await refusalAt(first, context, request)
-    if (!(refusal instanceof AccessDeniedError)) return refusal
-    this.options.onDenial?.()
-    for (; ; await sleep(HEAD_POLL_MS, wait.signal)) {
-      const head = await getNewestBlock(context.ledger, 'latest')
-      if (head.number > first.number) return (await refusalAt(head, context, request)) ?? null
-    }
-  }
-
-  async #absorb(answers: DecryptUpdate['answers'], onSpoiled: (keyNode: number) => void) {
+  async #absorb(
+    answers: DecryptUpdate['answers'],
+    carrier: number,
+    onSpoiled: (keyNode: number) => void,
+  ) {
     if (this.#isOpening) return undefined
-    for (const keyNode of await this.collector.add(answers)) onSpoiled(keyNode)
+    await this.collector.add(answers, carrier, onSpoiled)
     if (!this.collector.hasEnough()) return undefined
     this.#isOpening = true
     this.options.report({ stage: 'opening' })
@@ -145,28 +167,4 @@ export class DecryptSession {
     this.#isOpening = opened !== undefined
     return opened
   }
-}
-
-async function refusalAt(
-  { hash: blockHash }: BlockId,
-  { ledger, network }: Context,
-  { id, signed: { request } }: Request,
-): Promise<VeilError | undefined> {
-  const contract = { address: network.contracts.decryption, abi: decryptionAbi, blockHash }
-  const [allowedAt, [access]] = await Promise.all([
-    untilFound(() =>
-      readContract(ledger, { ...contract, functionName: 'requestedAt', args: [id] }),
-    ),
-    untilFound(() =>
-      readContract(ledger, {
-        ...contract,
-        functionName: 'mayRead',
-        args: [[{ reader: request.reader, handles: request.handles, grants: request.grants }]],
-      }),
-    ),
-  ])
-  if (allowedAt !== 0n) return undefined
-  if (!access?.isAllowed) return new AccessDeniedError(request.reader)
-  const { timestamp } = await untilFound(() => getBlock(ledger, { blockHash }))
-  return timestamp > request.expiry ? new RequestExpiredError(Number(timestamp)) : undefined
 }

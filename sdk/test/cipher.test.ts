@@ -1,22 +1,18 @@
 /** The cipher as WebAssembly, through the SDK's wrappers. */
 
-import { type Hex, hexToBytes } from 'viem'
+import { hexToBytes } from 'viem'
 import { beforeAll, expect, test } from 'vitest'
+import { openAnswers } from '../src/cipher/answer.ts'
 import { decodeLimbs } from '../src/cipher/decode.ts'
-import { encryptInput, verifyInput } from '../src/cipher/input.ts'
-import type { SealingKey } from '../src/cipher/seal.ts'
+import { encryptBatch, encryptInput, verifyBatch, verifyInput } from '../src/cipher/input.ts'
 import { checkShares, openShares } from '../src/cipher/share.ts'
-import { loadCipher, wasm } from '../src/cipher/wasm.ts'
+import { loadCipher } from '../src/cipher/wasm.ts'
 import { read, testCipher } from './support/cipher-vectors.ts'
 import { limbOf } from './support/limbs.ts'
 
 beforeAll(loadCipher)
 
-const unseal = ({ secretKey }: SealingKey, request: Hex, keyNode: number, sealed: Hex) =>
-  wasm.unseal(secretKey, hexToBytes(request), keyNode, hexToBytes(sealed)) ??
-  expect.fail('it does not open')
-
-testCipher({ unseal, checkShares, openShares, decodeLimbs, encryptInput, verifyInput })
+testCipher({ openAnswers, checkShares, openShares, decodeLimbs, encryptInput, verifyInput })
 
 const vectors = read('inputs-v2')
 const network = {
@@ -38,6 +34,19 @@ test('given randomness decides an input, and must be whole', () => {
   expect(encrypt(1)).toEqual(encrypt(1))
   expect(encrypt(1)).not.toEqual(encrypt(2))
   expect(() => encrypt(1, 31)).toThrow()
+})
+
+test('a batch has the bytes that Rust makes from the same randomness, and holds for one sender', () => {
+  const { batches, randomness } = read('batches')
+  for (const { values, widths, batch } of batches) {
+    const job = { ...network, widths, batch: hexToBytes(batch) }
+    const secrets = { values: values.map(BigInt), randomness: hexToBytes(randomness) }
+    expect(encryptBatch({ ...job, ...secrets })).toEqual(job.batch)
+    expect(verifyBatch(job)).toBe(true)
+    expect(verifyBatch({ ...job, context: { ...job.context, sender: job.context.app } })).toBe(
+      false,
+    )
+  }
 })
 
 function decode(value: bigint, bound: bigint, expected?: bigint) {

@@ -1,11 +1,12 @@
-/** What signed answers can cost a reader. The engine is scripted, so no cryptography runs. */
+/** What wrong answers can cost a reader. The engine is scripted, so no cryptography runs. */
 
 import { toHex } from 'viem'
 import { expect, test } from 'vitest'
+import type { UnsealJob } from '../src/cipher/answer.ts'
 import { type OpenJob, shareLength } from '../src/cipher/share.ts'
 import { Collector } from '../src/collector.ts'
 import type { Context, Fault } from '../src/context.ts'
-import type { Request } from '../src/request.ts'
+import type { Query } from '../src/request.ts'
 
 const ADDRESS = toHex(1, { size: 20 })
 const HANDLE = `0x${'ab'.repeat(25)}010000000000ff`
@@ -26,12 +27,13 @@ function reader() {
     if (checkShares(job).length === 0) return { plaintexts: PLAINTEXTS }
     return { wrongKeyNodes: checkShares(job) }
   }
-  const openAnswers = (answers: unknown[]) => answers.map(() => new Uint8Array(shareLength(1)))
-  const jobs = { openAnswers, checkShares, openShares }
+  const openAnswers = ({ answers }: UnsealJob) =>
+    answers.map(({ sealed }) => ({ share: new Uint8Array(shareLength(1)).fill(sealed[0] ?? 0) }))
+  const jobs = { openAnswers, checkShares, openShares, isSigned: () => true }
   const context = {
     network: {
       chainId: 1,
-      contracts: { decryption: ADDRESS },
+      contracts: { committees: ADDRESS },
     },
     liars: new Set(),
     onFault: ({ index }: Fault) => named.push(index),
@@ -40,29 +42,28 @@ function reader() {
   }
   const request = {
     id: toHex(1, { size: 32 }),
-    signed: { request: { handles: [HANDLE], fold: 'high' } },
+    read: { handles: [HANDLE], fold: 'high' },
+    key: { channels: new Map() },
   }
   const read = () => {
     Object.assign(work, { batches: 0, proofs: 0 })
-    const collector = new Collector(
-      context as unknown as Context,
-      request as unknown as Request,
-      {},
-    )
-    const add = (keyNodes: number[], block: number) =>
-      collector.add([
-        {
-          ciphertexts: [toHex(0, { size: 64 })],
-          shares: keyNodes.map((key_node) => ({
-            key_node,
-            epoch: 0,
-            block,
-            sealed: '0x',
-            signature: '0x',
-            path: null,
-          })),
-        },
-      ])
+    const collector = new Collector(context as unknown as Context, request as unknown as Query, {})
+    const add = (keyNodes: number[], line: number) =>
+      collector.add(
+        [
+          {
+            ciphertexts: [toHex(0, { size: 64 })],
+            shares: keyNodes.map((key_node) => ({
+              key_node,
+              epoch: 0,
+              key: { key: toHex(key_node, { size: 32 }), signature: '0x' },
+              sealed: toHex(line, { size: 1 }),
+            })),
+          },
+        ],
+        0,
+        () => {},
+      )
     return { add, open: () => collector.open() }
   }
   return { read, work, named }

@@ -1,13 +1,12 @@
 /** How long a read waits on a chain whose finality is slow, on a clock that the test turns. */
 
-import { createClient, custom, numberToHex, zeroAddress, zeroHash } from 'viem'
+import { createClient, custom, numberToHex, zeroHash } from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
 import { afterEach, beforeEach, expect, test, vi } from 'vitest'
-import type { Context } from '../src/context.ts'
 import { brieflyUntilFinal, untilHeadIsFinal } from '../src/finality.ts'
 import { sleep, Wait } from '../src/gateway/wait.ts'
 import { WaitTimeoutError } from '../src/index.ts'
-import { signRequests, type Terms } from '../src/request.ts'
+import { Permits } from '../src/permit.ts'
 
 const MINUTE_S = 60
 /** The heights after so many seconds. Without any, the ledger does not answer. */
@@ -54,15 +53,10 @@ test("a read outlasts Ethereum's finality, and the nodes have their time after i
   expect(await play(ethereum, 20 * MINUTE_S)).toEqual(['opened', 20])
 })
 
-test("a request outlasts Ethereum's finality, since key nodes hold a direct read to its expiry", async () => {
-  const context = {
-    network: { chainId: 1, contracts: { decryption: zeroAddress } },
-    client: {},
-  } as unknown as Context
-  const reader = privateKeyToAccount(numberToHex(1, { size: 32 }))
-  const terms: Terms = { handles: [], grants: [], via: 'any', fold: 'high' }
-  const [request] = await signRequests(context, reader, [terms])
-  expect(request?.signed.request.expiry).toBeGreaterThan(Date.now() / 1000 + 20 * MINUTE_S)
+test("a permit outlasts Ethereum's finality, since key nodes hold a direct read to its expiry", async () => {
+  const permits = new Permits({} as never, { chainId: 1, contracts: {}, gateways: [] } as never)
+  const { signed } = await permits.sign(privateKeyToAccount(numberToHex(1, { size: 32 })))
+  expect(signed.permit.expiresAt).toBeGreaterThan(Date.now() / 1000 + 20 * MINUTE_S)
 })
 
 test("a caller's own time-out is kept", async () => {

@@ -1,5 +1,5 @@
 /**
- * vectors/accounts.json and tables.json, made with viem alone. Rust and Solidity are held to the same files.
+ * vectors/accounts.json, sessions.json and tables.json, made with viem alone. Rust and Solidity are held to the same files.
  * Every verdict here is stated, not computed. `vitest run -u` writes the files.
  */
 
@@ -104,6 +104,7 @@ test('entries and permits are those of the vectors', async () => {
       sessionKey: word('session'),
       app: who(''),
       expiresAt: now.time + 3600,
+      gateways: word('gateways'),
       ...fields,
     }
     const typed = {
@@ -114,6 +115,7 @@ test('entries and permits are those of the vectors', async () => {
           { name: 'sessionKey', type: 'bytes32' },
           { name: 'app', type: 'address' },
           { name: 'expiresAt', type: 'uint64' },
+          { name: 'gateways', type: 'bytes32' },
         ],
       },
       primaryType: 'ReadPermit',
@@ -255,5 +257,40 @@ test("a table's handles, grants and votes are those of the vectors", async () =>
     handles,
     reads,
     votes,
+  })
+})
+
+test('tickets, the ids of reads and a signed answer key are those of the vectors', async () => {
+  const hash = (domain: string, ...parts: Hex[]) => sha256(concat([toHex(domain), ...parts]))
+  const [seed, permit, committees] = [word('seed'), word('permit'), who('committees')]
+  const gateways = ['east', 'west', 'north'].map(who)
+  const secretOf = (gateway: Address) => hash('veilpay/ticket/v1', seed, gateway)
+  const stubs = gateways.map((it) => hash('veilpay/ticket-stub/v1', it, secretOf(it)))
+  const tickets = gateways.map((gateway, place) => ({
+    secret: secretOf(gateway),
+    others: stubs.filter((_, other) => other !== place),
+  }))
+  const handles = ['net', 'gross'].map(word)
+  const reads = [0, 1].map((isFolded) => ({
+    read: { handles, grants: [[word('tax')]], fold: isFolded ? 'high' : 'none' },
+    id: hash('veilpay/read/v1', permit, byte(isFolded), ...handles),
+  }))
+  const signature = await key('key node').signTypedData({
+    domain: { name: 'Veilpay', version: '1', chainId, verifyingContract: committees },
+    types: { AnswerKey: [{ name: 'key', type: 'bytes32' }] },
+    primaryType: 'AnswerKey',
+    message: { key: word('answer key') },
+  })
+  await matchVectors('sessions', {
+    seed,
+    gateways,
+    tickets,
+    commitment: hash('veilpay/tickets/v1', ...[...stubs].sort()),
+    permit,
+    reads,
+    chainId,
+    committees,
+    keyNode: who('key node'),
+    answerKey: { key: word('answer key'), signature },
   })
 })

@@ -54,16 +54,16 @@ test('a refusal after some updates says when to come back', async () => {
   expect(updates).toHaveLength(3)
 })
 
-test("a key node's absurd block does not spoil the line", async () => {
-  const share = [7, 0, ...times(9, () => 0xff), 1, 0, 0, 0]
-  const { value } = await (await updatesFrom(update([1, 0, 1], share))).next()
-  expect(value.answers[0].shares).toMatchObject([{ key_node: 7, block: null }])
+test("a key node's absurd key does not spoil the line", async () => {
+  const { value } = await (await updatesFrom(update([1, 0, 1], [7, 0, 1, 0, 0, 0]))).next()
+  expect(value.answers[0].shares).toMatchObject([{ key_node: 7, key: null }])
 })
 
 test.each([
   ['a frame that is too long', Buffer.from([0, 255, 255, 255]), 'too long'],
   ['a frame of no kind', Buffer.from([2, 0, 0, 1]), 'malformed'],
   ['bytes that reach past their frame', update([1, 1, 9, 0]), 'malformed'],
+  ['a share without a key', update([1, 0, 1], [7, 0, 0, 0]), 'malformed'],
   ['more groups than any committee has', update([65], Buffer.alloc(130)), 'malformed'],
   [
     'a huge ciphertext again',

@@ -11,9 +11,9 @@ import {
 import { expect, test } from 'vitest'
 import { executorAbi } from '../src/abi.ts'
 import type { Context } from '../src/context.ts'
-import type { SignedRequest } from '../src/gateway/api.ts'
 import { findGrants, neededGrants } from '../src/grants.ts'
 import type { Handle } from '../src/handle.ts'
+import { CONTRACT_KEYS } from '../src/network.ts'
 import type { Json } from './support/fronts.ts'
 
 const list = (...numbers: number[]) => numbers.map((n) => numberToHex(n, { size: 32 }) as Handle)
@@ -56,12 +56,15 @@ test('an old list is found in few calls on a ledger that searches 100 blocks at 
     if (toBlock - fromBlock >= 100) throw { code: -32602, message: 'the range is too large' }
     return fromBlock <= grantedIn && grantedIn <= toBlock ? [log] : []
   }
+  const contracts = Object.fromEntries(Object.keys(CONTRACT_KEYS).map((it) => [it, zeroAddress]))
   const context = {
     ledger: createClient({ transport: custom({ request }) }),
-    network: { gateways: [], deployedAt: 1n, contracts: { executor: zeroAddress } },
+    network: { gateways: [], deployedAt: 1n, contracts },
   } as unknown as Context
-  const read = { reader: zeroAddress, handles: list(1), grants: [] }
-  const signed = { request: read } as unknown as SignedRequest
-  expect(await findGrants(context, signed, new AbortController().signal)).toEqual([granted])
+  const query = {
+    reader: zeroAddress,
+    read: { handles: list(1), grants: [], fold: 'high' as const },
+  }
+  expect(await findGrants(context, query, new AbortController().signal)).toEqual([granted])
   expect(calls).toBeLessThan(500)
 })

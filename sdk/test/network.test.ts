@@ -4,13 +4,12 @@ import { readFileSync } from 'node:fs'
 import { setTimeout } from 'node:timers/promises'
 import {
   type Address,
-  concat,
   createClient,
   custom,
   getAbiItem,
   type Hex,
+  hashTypedData,
   parseEventLogs,
-  sha256,
   toFunctionSelector,
   zeroHash,
 } from 'viem'
@@ -18,11 +17,13 @@ import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
 import { afterAll, beforeAll, describe, expect, onTestFinished, test, vi } from 'vitest'
 import { wasm } from '../src/cipher/wasm.ts'
 import { type Engine, inlineEngine } from '../src/engine.ts'
+import { foldedLimbs, shapeOf } from '../src/handle.ts'
 import {
   AccessDeniedError,
   type App,
   BadInputError,
   checkpointsAbi,
+  committeesAbi,
   decryptionAbi,
   type Fault,
   type Handle,
@@ -42,20 +43,24 @@ import {
 } from '../src/index.ts'
 import { LEFT_OVER } from '../src/job-queue.ts'
 import { at } from '../src/lists.ts'
-import { decryptionDomain } from '../src/network.ts'
+import { committeesDomain } from '../src/network.ts'
+import { readId } from '../src/permit.ts'
 import {
   BAD_GATEWAYS,
   type Behaviour,
   DEAD,
   eachGroup,
   front,
+  gatewaysAt,
   hang,
   type Json,
+  readOf,
   refuse,
   serve,
   spoil,
 } from './support/fronts.ts'
 import { artifact, type Localnet, startLocalnet } from './support/localnet.ts'
+import { seal } from './support/sealing.ts'
 
 const OP = { input: 0, neg: 4, mul: 5 }
 const SECRET = 123_456_789n
@@ -74,7 +79,7 @@ let salaryCents: bigint
 /** A client that tries these gateways in order, and the faults that it noticed. */
 function clientOf(key: Hex, urls = net.network.gateways.map(({ url }) => url)) {
   const faults: Fault[] = []
-  const network = { ...net.network, gateways: urls.map((url) => ({ url, address: calculator })) }
+  const network = { ...net.network, gateways: gatewaysAt(net.network, urls) }
   const config = { network, firstGateway: 0, onFault: (fault: Fault) => faults.push(fault) }
   return Object.assign(net.walletOf(key).extend(veilActions(config)), { faults })
 }
@@ -269,14 +274,14 @@ describe('with honest gateways', () => {
     expect(named.filter((handles) => handles?.includes(salary))).toEqual([[salary, secret]])
   })
 
-  test('under one signature an urgent value opens while the rest is held up, whichever way each goes', async () => {
+  test('an urgent value opens while the rest is held up, whichever way each goes', async () => {
     for (const [urgent, rest] of [
       [salary, secret],
       [secret, salary],
     ] as const) {
       const opened: Handle[][] = []
       const holdsUpTheRest = await bad(async ({ call }) => {
-        if (call.request.handles.includes(rest)) await until(() => opened.length > 0)
+        if (readOf(call).handles.includes(rest)) await until(() => opened.length > 0)
       })
       const client = owner([holdsUpTheRest])
       const signing = vi.spyOn(client.account, 'signTypedData')
@@ -287,8 +292,35 @@ describe('with honest gateways', () => {
       })
       expect(values).toEqual([salaryCents, SECRET])
       expect(opened).toEqual([[urgent], [rest]])
-      expect(signing).toHaveBeenCalledOnce()
+      expect(signing.mock.calls.map(([{ primaryType }]) => primaryType)).toEqual([
+        'Request',
+        'ReadPermit',
+      ])
     }
+  })
+
+  test('one signature, which names no handle, serves any number of direct reads', async () => {
+    const client = owner()
+    const signing = vi.spyOn(client.account, 'signTypedData')
+    const read = () => client.decrypt({ handles: [salary] })
+    const values = [...(await Promise.all(Array.from({ length: 100 }, read))), await read()]
+    expect(values).toEqual(values.map(() => [salaryCents]))
+    expect(signing.mock.calls.map(([{ primaryType }]) => primaryType)).toEqual(['ReadPermit'])
+  })
+
+  test('a value that turns out to need the ledger costs one signature more', async () => {
+    const client = owner()
+    await client.decrypt({ handles: [salary] })
+    const signing = vi.spyOn(client.account, 'signTypedData')
+    expect(await client.decrypt({ handles: [secret] })).toEqual([SECRET])
+    expect(signing.mock.calls.map(([{ primaryType }]) => primaryType)).toEqual(['Request'])
+  })
+
+  test("a permit for one contract opens that one's grants, and is denied another's", async () => {
+    const read = (grantedBy: Address) =>
+      owner().decrypt({ handles: [salary], grants: [], grantedBy })
+    expect(await read(net.sample.payroll)).toEqual([salaryCents])
+    await expect(read(calculator)).rejects.toThrow(AccessDeniedError)
   })
 
   test("many slow reads leave a browser's six connections room for an urgent read and a short call", async () => {
@@ -296,8 +328,8 @@ describe('with honest gateways', () => {
     onTestFinished(() => void vi.unstubAllGlobals())
     let [isHeld, calls] = [true, new Set<string>()]
     const gateway = await bad(async ({ call }) => {
-      if (!call?.request?.handles.includes(secret)) return
-      calls.add(call.request.public_key)
+      if (!readOf(call)?.handles.includes(secret)) return
+      calls.add(readOf(call).public_key)
       await until(() => !isHeld)
     })
     const slow = Array.from({ length: 8 }, () => owner([gateway]).decrypt({ handles: [secret] }))
@@ -323,7 +355,7 @@ describe('with honest gateways', () => {
     await owner().decryptPublic({ handle: total })
     const [, sent] = calls.mock.calls.find(([url]) => `${url}`.endsWith('/v1/decrypt')) ?? []
     const request = { ...JSON.parse(readFileSync(file, 'utf8')), handles: [total] }
-    expect(JSON.parse(`${sent?.body}`).request).toEqual(request)
+    expect(JSON.parse(`${sent?.body}`).ask.ledger.request).toEqual(request)
   })
 
   test("a ciphertext is proved against the ledger's checkpoint", async () => {
@@ -441,7 +473,7 @@ describe('a bad gateway costs time, never a right answer', () => {
     let culprit: number | undefined
     const relay = await bad(
       eachGroup(({ shares }) => {
-        culprit ??= shares[0].key_node
+        culprit ??= shares[0]?.key_node
         for (const share of shares)
           if (share.key_node === culprit) share.sealed = spoil(share.sealed)
       }),
@@ -451,10 +483,10 @@ describe('a bad gateway costs time, never a right answer', () => {
     expect(client.faults).toEqual([])
   })
 
-  test.each([1, 2 ** 53, 2 ** 64])(
-    'one key node that names block %d spoils no other answer',
-    async (block) => {
-      const junk = { key_node: 0, epoch: 0, block, sealed: '0x', signature: `0x${'00'.repeat(65)}` }
+  test.each([null, 7, { key: '0x' }, { key: zeroHash, signature: '0x' }])(
+    'one key node that names the key %j spoils no other answer',
+    async (key) => {
+      const junk = { key_node: 0, epoch: 0, key, sealed: '0x' }
       const relay = await bad(({ reply }) => {
         reply.answers.unshift({ ciphertexts: ['0x'], shares: [junk] })
       })
@@ -666,50 +698,83 @@ describe('with no way to an answer, the error says what is missing', () => {
   })
 })
 
-/** Has a key node sign a spoiled answer in place of its own. */
-async function makeLie(id: Hex, ciphertexts: Hex[], share: Json) {
-  share.sealed = spoil(share.sealed)
-  const digests = [...ciphertexts, share.sealed].map((part) => sha256(part))
-  share.signature = await net.identityOf(`key-0${share.key_node}`).signTypedData({
-    domain: decryptionDomain(net.network),
-    types: {
-      Answer: [
-        { name: 'request', type: 'bytes32' },
-        { name: 'epoch', type: 'uint32' },
-        { name: 'block', type: 'uint64' },
-        { name: 'contents', type: 'bytes32' },
-      ],
-    },
-    primaryType: 'Answer',
-    message: {
-      request: id,
-      epoch: 0,
-      block: BigInt(share.block),
-      contents: sha256(concat(digests)),
-    },
+/** Puts a wrong share in the place of a key node's answer to a direct read, under a key that it has signed. */
+async function makeLie({ ask: { direct } }: Json, ciphertexts: Hex[], share: Json) {
+  const [{ permit }, read, domain] = [direct.permit, direct.reads[0], committeesDomain(net.network)]
+  const fields = 'address account,bytes32 sessionKey,address app,uint64 expiresAt,bytes32 gateways'
+  const ReadPermit = fields
+    .split(',')
+    .map((it) => ({ type: at(it.split(' '), 0), name: at(it.split(' '), 1) }))
+  const permitId = hashTypedData({
+    domain,
+    types: { ReadPermit },
+    primaryType: 'ReadPermit',
+    message: permit,
   })
+  const { key, sealed } = seal(
+    new Uint8Array(share.sealed.length / 2 - 1 - 28),
+    permit.sessionKey,
+    {
+      requestId: readId(permitId, read),
+      keyNode: share.key_node,
+      publicKeys: await owner().readContract({
+        address: domain.verifyingContract,
+        abi: committeesAbi,
+        functionName: 'publicKeys',
+      }),
+      subjects: read.handles.map((handle: Handle, i: number) => ({
+        handle,
+        ciphertext: ciphertexts[i],
+        foldedLimbs: foldedLimbs(shapeOf(handle), read.fold),
+      })),
+    },
+  )
+  const signature = await net.identityOf(`key-0${share.key_node}`).signTypedData({
+    domain,
+    types: { AnswerKey: [{ name: 'key', type: 'bytes32' }] },
+    primaryType: 'AnswerKey',
+    message: { key },
+  })
+  Object.assign(share, { sealed, key: { key, signature } })
 }
 
-test('a key node that signs a wrong answer is named and passed over', async () => {
+test('a key node that seals a wrong share is named, and is left out of later reads', async () => {
   let liar: number | undefined
-  const lie = eachGroup(async ({ ciphertexts, shares }, { reply }) => {
-    liar ??= shares[0].key_node
+  let skipped: number[] = []
+  const lie = eachGroup(async ({ ciphertexts, shares }, { call }) => {
+    liar ??= shares[0]?.key_node
+    skipped = call.skip
     const share = shares.find(({ key_node }: Json) => key_node === liar)
-    if (share) await makeLie(reply.id, ciphertexts, share)
+    if (share) await makeLie(call, ciphertexts, share)
   })
   const client = owner([await bad(lie)])
-  expect(await client.decrypt({ handles: [secret] })).toEqual([SECRET])
-  expect(client.faults.filter(({ role }) => role === 'keyNode')).toMatchObject([{ index: liar }])
+  for (const _ of [0, 1]) expect(await client.decrypt({ handles: [salary] })).toEqual([salaryCents])
+  expect(client.faults).toMatchObject([{ role: 'keyNode', index: liar }])
+  expect(skipped).toEqual([liar])
+})
+
+test('a gateway that seals a wrong share under a key of its own frames nobody', async () => {
+  const forge = eachGroup(async ({ ciphertexts, shares }, { call }) => {
+    for (const share of shares) {
+      const { signature } = share.key
+      await makeLie(call, ciphertexts, share)
+      share.key.signature = signature
+    }
+  })
+  const afterwards = await bad(() => until(() => client.faults.length > 0))
+  const client = owner([await bad(forge), afterwards])
+  expect(await client.decrypt({ handles: [salary] })).toEqual([salaryCents])
+  expect(client.faults.filter(({ role, index }) => role !== 'gateway' || index !== 0)).toEqual([])
 })
 
 test('a key node that lied and was repaired counts again within one request', async () => {
   let hasLied = false
-  const withoutTheLast = eachGroup(async (group, { reply }) => {
+  const withoutTheLast = eachGroup(async (group, { call }) => {
     group.shares = group.shares.filter(({ key_node }: Json) => key_node < 3)
     const share = group.shares.find(({ key_node }: Json) => key_node === 0)
     if (!share || hasLied) return
     hasLied = true
-    await makeLie(reply.id, group.ciphertexts, share)
+    await makeLie(call, group.ciphertexts, share)
   })
   const client = owner([await bad(withoutTheLast)])
   expect(await client.decrypt({ handles: [salary] })).toEqual([salaryCents])

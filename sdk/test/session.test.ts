@@ -4,6 +4,7 @@ import { readFileSync } from 'node:fs'
 import { inspect } from 'node:util'
 import { type Hex, hexToBytes, toHex, zeroAddress } from 'viem'
 import { expect, onTestFinished, test, vi } from 'vitest'
+import type { UnsealJob } from '../src/cipher/answer.ts'
 import { valueOfLimbs } from '../src/cipher/carries.ts'
 import { type OpenJob, shareLength } from '../src/cipher/share.ts'
 import type { Context } from '../src/context.ts'
@@ -12,7 +13,7 @@ import { GatewayRanking } from '../src/gateway/ranking.ts'
 import { ReadLimiter } from '../src/gateway/read-limiter.ts'
 import { Wait } from '../src/gateway/wait.ts'
 import { shapeOf } from '../src/handle.ts'
-import type { Request } from '../src/request.ts'
+import type { Query } from '../src/request.ts'
 import { DecryptSession } from '../src/session.ts'
 import { type Json, serve } from './support/fronts.ts'
 
@@ -43,16 +44,15 @@ const GROUP = {
   shares: answers.map(({ key_node }) => ({
     key_node,
     epoch: 0,
-    block: 1,
+    key: { key: id, signature: '0x' },
     sealed: '0x',
-    signature: '0x',
   })),
 }
 const READY = `${JSON.stringify({ stage: 'ready', answers: [GROUP] })}\n`
 
 const standIn = async (...[name, job]: Parameters<Engine>) =>
   name === 'openAnswers'
-    ? (job as unknown[]).map(() => new Uint8Array(shareLength(1)))
+    ? (job as UnsealJob).answers.map(() => ({ share: new Uint8Array(shareLength(1)) }))
     : inlineEngine(name, (name === 'openShares' ? OPEN_JOB : job) as never)
 
 const TIMEOUT_MS = 240_000
@@ -79,8 +79,10 @@ function read(urls: string[], parts: object) {
   } as unknown as Context
   const request = {
     id,
-    signed: { request: { handles: [HANDLE], fold: 'high' } },
-  } as unknown as Request
+    read: { handles: [HANDLE], fold: 'high' },
+    key: { channels: new Map() },
+    way: { request: {} },
+  } as unknown as Query
   return Wait.run({ timeoutMs: TIMEOUT_MS }, (wait) =>
     new DecryptSession(context, wait, request, { report: () => {} }).run(),
   )

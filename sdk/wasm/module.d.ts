@@ -8,6 +8,10 @@ export class InputUse {
     free(): void;
     [Symbol.dispose](): void;
     /**
+     * A table's inputs with their one proof. There is a width for each value.
+     */
+    encryptBatch(values: BigUint64Array | bigint[], widths: Uint8Array | number[], randomness: Uint8Array | number[]): Uint8Array;
+    /**
      * The input's bytes, all of whose randomness follows from 32 secret bytes.
      */
     encrypt(value: bigint, limbs: number, randomness: Uint8Array | number[]): Uint8Array;
@@ -15,6 +19,10 @@ export class InputUse {
      * A network without an `input_seed` knows only format 1.
      */
     constructor(public_keys: Uint8Array | number[], input_seed: Uint8Array | number[] | null | undefined, chain_id: bigint, executor: Uint8Array | number[], app: Uint8Array | number[], sender: Uint8Array | number[]);
+    /**
+     * The operators' verdict on all of a table's inputs.
+     */
+    verifyBatch(batch: Uint8Array | number[], widths: Uint8Array | number[]): boolean;
     /**
      * The operators' verdict.
      */
@@ -60,7 +68,16 @@ export class Reading {
      * Adds the request's next ciphertext.
      */
     subject(handle: Uint8Array | number[], ciphertext: Uint8Array | number[], folded_limbs: number): void;
+    /**
+     * A key node's share, unless its answer does not open. All ciphertexts must have been added.
+     */
+    unseal(channel: Uint8Array | number[], key_node: number, sealed: Uint8Array | number[]): Uint8Array | undefined;
 }
+
+/**
+ * The secret that a session shares with each of these answer keys, end to end. It is zero for a key of low order.
+ */
+export function channels(secret_key: Uint8Array | number[], answer_keys: Uint8Array | number[]): Uint8Array;
 
 /**
  * The number in each limb, given how far to search first and its bound. Nothing if one is beyond its bound.
@@ -77,11 +94,6 @@ export function prepare(bounds: bigint): void;
  */
 export function searchPart(limb: Uint8Array | number[], from: bigint, reach: bigint, bounds: bigint): BigInt64Array;
 
-/**
- * A key node's share, unless its answer does not open.
- */
-export function unseal(secret_key: Uint8Array | number[], request_id: Uint8Array | number[], key_node: number, sealed: Uint8Array | number[]): Uint8Array | undefined;
-
 export type InitInput = RequestInfo | URL | Response | BufferSource | WebAssembly.Module;
 
 export interface InitOutput {
@@ -93,18 +105,21 @@ export interface InitOutput {
     readonly __wbg_reading_free: (a: number, b: number) => void;
     readonly __wbg_set_opened_limbs: (a: number, b: number, c: number) => void;
     readonly __wbg_set_opened_wrong: (a: number, b: number, c: number) => void;
+    readonly channels: (a: number, b: number, c: number, d: number) => [number, number, number, number];
     readonly decode: (a: number, b: number, c: number, d: number, e: number, f: number) => [number, number, number, number];
     readonly inputuse_encrypt: (a: number, b: bigint, c: number, d: number, e: number) => [number, number, number, number];
+    readonly inputuse_encryptBatch: (a: number, b: number, c: number, d: number, e: number, f: number, g: number) => [number, number, number, number];
     readonly inputuse_new: (a: number, b: number, c: number, d: number, e: bigint, f: number, g: number, h: number, i: number, j: number, k: number) => [number, number, number];
     readonly inputuse_verify: (a: number, b: number, c: number, d: number) => number;
+    readonly inputuse_verifyBatch: (a: number, b: number, c: number, d: number, e: number) => number;
     readonly prepare: (a: bigint) => void;
     readonly reading_check: (a: number) => [number, number, number, number];
     readonly reading_new: (a: number, b: number, c: number, d: number) => [number, number, number];
     readonly reading_open: (a: number) => [number, number, number];
     readonly reading_share: (a: number, b: number, c: number, d: number) => void;
     readonly reading_subject: (a: number, b: number, c: number, d: number, e: number, f: number) => [number, number];
+    readonly reading_unseal: (a: number, b: number, c: number, d: number, e: number, f: number) => [number, number, number, number];
     readonly searchPart: (a: number, b: number, c: bigint, d: bigint, e: bigint) => [number, number, number, number];
-    readonly unseal: (a: number, b: number, c: number, d: number, e: number, f: number, g: number) => [number, number, number, number];
     readonly __wbindgen_externrefs: WebAssembly.Table;
     readonly __wbindgen_malloc: (a: number, b: number) => number;
     readonly __wbindgen_free: (a: number, b: number, c: number) => void;

@@ -15,6 +15,38 @@ export class InputUse {
         wasm.__wbg_inputuse_free(ptr, 0);
     }
     /**
+     * A table's inputs with their one proof. There is a width for each value.
+     * @param {BigUint64Array | bigint[]} values
+     * @param {Uint8Array | number[]} widths
+     * @param {Uint8Array | number[]} randomness
+     * @returns {Uint8Array}
+     */
+    encryptBatch(values, widths, randomness) {
+        let ptr, ptr0, len0, ptr1, len1, ptr2, len2;
+        try {
+            ptr = this.__destroy_into_raw();
+            ptr0 = passArray64ToWasm0(values, wasm.__wbindgen_malloc);
+            len0 = WASM_VECTOR_LEN;
+            ptr1 = passArray8ToWasm0(widths, wasm.__wbindgen_malloc);
+            len1 = WASM_VECTOR_LEN;
+            ptr2 = passArray8ToWasm0(randomness, wasm.__wbindgen_malloc);
+            len2 = WASM_VECTOR_LEN;
+        } catch (e) {
+            if (ptr2) { wasm.__wbindgen_free(ptr2, len2 * 1, 1); }
+            if (ptr1) { wasm.__wbindgen_free(ptr1, len1 * 1, 1); }
+            if (ptr0) { wasm.__wbindgen_free(ptr0, len0 * 8, 8); }
+            if (ptr) wasm.__wbg_inputuse_free(ptr, 1);
+            throw e;
+        }
+        const ret = wasm.inputuse_encryptBatch(ptr, ptr0, len0, ptr1, len1, ptr2, len2);
+        if (ret[3]) {
+            throw takeFromExternrefTable0(ret[2]);
+        }
+        var v4 = getArrayU8FromWasm0(ret[0], ret[1]).slice();
+        wasm.__wbindgen_free(ret[0], ret[1] * 1, 1);
+        return v4;
+    }
+    /**
      * The input's bytes, all of whose randomness follows from 32 secret bytes.
      * @param {bigint} value
      * @param {number} limbs
@@ -80,6 +112,29 @@ export class InputUse {
         this.__wbg_ptr = ret[0];
         InputUseFinalization.register(this, this.__wbg_ptr, this);
         return this;
+    }
+    /**
+     * The operators' verdict on all of a table's inputs.
+     * @param {Uint8Array | number[]} batch
+     * @param {Uint8Array | number[]} widths
+     * @returns {boolean}
+     */
+    verifyBatch(batch, widths) {
+        let ptr, ptr0, len0, ptr1, len1;
+        try {
+            ptr = this.__destroy_into_raw();
+            ptr0 = passArray8ToWasm0(batch, wasm.__wbindgen_malloc);
+            len0 = WASM_VECTOR_LEN;
+            ptr1 = passArray8ToWasm0(widths, wasm.__wbindgen_malloc);
+            len1 = WASM_VECTOR_LEN;
+        } catch (e) {
+            if (ptr1) { wasm.__wbindgen_free(ptr1, len1 * 1, 1); }
+            if (ptr0) { wasm.__wbindgen_free(ptr0, len0 * 1, 1); }
+            if (ptr) wasm.__wbg_inputuse_free(ptr, 1);
+            throw e;
+        }
+        const ret = wasm.inputuse_verifyBatch(ptr, ptr0, len0, ptr1, len1);
+        return ret !== 0;
     }
     /**
      * The operators' verdict.
@@ -262,8 +317,66 @@ export class Reading {
             throw takeFromExternrefTable0(ret[0]);
         }
     }
+    /**
+     * A key node's share, unless its answer does not open. All ciphertexts must have been added.
+     * @param {Uint8Array | number[]} channel
+     * @param {number} key_node
+     * @param {Uint8Array | number[]} sealed
+     * @returns {Uint8Array | undefined}
+     */
+    unseal(channel, key_node, sealed) {
+        const val3 = +key_node;
+        let ptr0, len0, ptr1, len1;
+        try {
+            ptr0 = passArray8ToWasm0(channel, wasm.__wbindgen_malloc);
+            len0 = WASM_VECTOR_LEN;
+            ptr1 = passArray8ToWasm0(sealed, wasm.__wbindgen_malloc);
+            len1 = WASM_VECTOR_LEN;
+        } catch (e) {
+            if (ptr1) { wasm.__wbindgen_free(ptr1, len1 * 1, 1); }
+            if (ptr0) { wasm.__wbindgen_free(ptr0, len0 * 1, 1); }
+            throw e;
+        }
+        const ret = wasm.reading_unseal(this.__wbg_ptr, ptr0, len0, val3, ptr1, len1);
+        if (ret[3]) {
+            throw takeFromExternrefTable0(ret[2]);
+        }
+        let v4;
+        if (ret[0] !== 0) {
+            v4 = getArrayU8FromWasm0(ret[0], ret[1]).slice();
+            wasm.__wbindgen_free(ret[0], ret[1] * 1, 1);
+        }
+        return v4;
+    }
 }
 if (Symbol.dispose) Reading.prototype[Symbol.dispose] = Reading.prototype.free;
+
+/**
+ * The secret that a session shares with each of these answer keys, end to end. It is zero for a key of low order.
+ * @param {Uint8Array | number[]} secret_key
+ * @param {Uint8Array | number[]} answer_keys
+ * @returns {Uint8Array}
+ */
+export function channels(secret_key, answer_keys) {
+    let ptr0, len0, ptr1, len1;
+    try {
+        ptr0 = passArray8ToWasm0(secret_key, wasm.__wbindgen_malloc);
+        len0 = WASM_VECTOR_LEN;
+        ptr1 = passArray8ToWasm0(answer_keys, wasm.__wbindgen_malloc);
+        len1 = WASM_VECTOR_LEN;
+    } catch (e) {
+        if (ptr1) { wasm.__wbindgen_free(ptr1, len1 * 1, 1); }
+        if (ptr0) { wasm.__wbindgen_free(ptr0, len0 * 1, 1); }
+        throw e;
+    }
+    const ret = wasm.channels(ptr0, len0, ptr1, len1);
+    if (ret[3]) {
+        throw takeFromExternrefTable0(ret[2]);
+    }
+    var v3 = getArrayU8FromWasm0(ret[0], ret[1]).slice();
+    wasm.__wbindgen_free(ret[0], ret[1] * 1, 1);
+    return v3;
+}
 
 /**
  * The number in each limb, given how far to search first and its bound. Nothing if one is beyond its bound.
@@ -327,42 +440,6 @@ export function searchPart(limb, from, reach, bounds) {
     }
     var v5 = getArrayI64FromWasm0(ret[0], ret[1]).slice();
     wasm.__wbindgen_free(ret[0], ret[1] * 8, 8);
-    return v5;
-}
-
-/**
- * A key node's share, unless its answer does not open.
- * @param {Uint8Array | number[]} secret_key
- * @param {Uint8Array | number[]} request_id
- * @param {number} key_node
- * @param {Uint8Array | number[]} sealed
- * @returns {Uint8Array | undefined}
- */
-export function unseal(secret_key, request_id, key_node, sealed) {
-    const val4 = +key_node;
-    let ptr0, len0, ptr1, len1, ptr2, len2;
-    try {
-        ptr0 = passArray8ToWasm0(secret_key, wasm.__wbindgen_malloc);
-        len0 = WASM_VECTOR_LEN;
-        ptr1 = passArray8ToWasm0(request_id, wasm.__wbindgen_malloc);
-        len1 = WASM_VECTOR_LEN;
-        ptr2 = passArray8ToWasm0(sealed, wasm.__wbindgen_malloc);
-        len2 = WASM_VECTOR_LEN;
-    } catch (e) {
-        if (ptr2) { wasm.__wbindgen_free(ptr2, len2 * 1, 1); }
-        if (ptr1) { wasm.__wbindgen_free(ptr1, len1 * 1, 1); }
-        if (ptr0) { wasm.__wbindgen_free(ptr0, len0 * 1, 1); }
-        throw e;
-    }
-    const ret = wasm.unseal(ptr0, len0, ptr1, len1, val4, ptr2, len2);
-    if (ret[3]) {
-        throw takeFromExternrefTable0(ret[2]);
-    }
-    let v5;
-    if (ret[0] !== 0) {
-        v5 = getArrayU8FromWasm0(ret[0], ret[1]).slice();
-        wasm.__wbindgen_free(ret[0], ret[1] * 1, 1);
-    }
     return v5;
 }
 function __wbg_get_imports() {

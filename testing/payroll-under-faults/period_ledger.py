@@ -14,8 +14,7 @@ EVENTS = {
     "CreditEnded(address)": ["worker"],
     "DebtClosed(address)": ["worker"],
     "AdvanceSettled(address,bytes32,bytes32,bytes32)": ["worker"],
-    "Paid(uint24,address,uint16,uint40,bytes32[],bytes)": ["part", "worker"],
-    "Reversed(uint24,address,uint16,uint40,bytes32[],bytes)": ["part", "worker"],
+    "Posted(uint24,address,uint16,bool,bytes32)": ["part", "worker"],
     "Deposited(bytes32,bool)": [],
     "Funded(uint24,bytes32)": [],
     "RunsHeld(uint24[])": [],
@@ -74,8 +73,8 @@ def final_events(url: str, firm: str, last: int, timeout: int = 120) -> list[Eve
         elif kind == "RunsHeld":
             event["parts"] = [int(word, 16) for word in words[2:]]
             event["part"] = event["parts"][-1]
-        elif kind in ("Paid", "Reversed"):
-            event["index"] = int(words[0], 16)
+        elif kind == "Posted":
+            event.update(kind="Reversed" if int(words[1], 16) else "Paid", index=int(words[0], 16))
         elif kind == "OfficersChanged":
             event["employer"], event["approver"], _ = map(address_in, words)
         elif kind == "KeysChanged":

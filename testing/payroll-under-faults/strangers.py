@@ -12,8 +12,8 @@ ADDRESS = "127.0.0.9"
 # Far below what docs/capacity.md allows callers to add, and far above what any node needs here.
 MOST_BYTES = 2 << 30
 UPGRADE = "connection: upgrade\r\nupgrade: websocket\r\nsec-websocket-version: 13\r\nsec-websocket-key: AAAAAAAAAAAAAAAAAAAAAA==\r\n"
-POSTS = {"ledger": "/", "gateway": "/v1/decrypt", "operator": "/v1/votes", "keynode": "/v1/claims"}
-STREAMS = {"ledger": "/", "operator": "/v1/results/awaited", "keynode": "/v1/shares/awaited"}
+POSTS = {"ledger": "/", "gateway": "/v1/decrypt", "operator": "/v1/votes", "keynode": "/v1/shares"}
+STREAMS = {"ledger": "/", "operator": "/v1/results/awaited"}
 
 
 def head(method, path, more=""):
@@ -31,7 +31,8 @@ def costly_call(role):
         return head("GET", f"/v1/handles/{word()}")
     elif role == "gateway":
         request = {"reader": word()[:42], "handles": [word()], "public_key": word(), "expiry": 2**40, "grants": []}
-        body = {"request": {**request, "via": "any", "fold": "none"}, "signature": word() + "00" + word()[4:] + "1b"}
+        signed = {"request": {**request, "via": "ledger", "fold": "none"}, "signature": word() + "00" + word()[4:] + "1b"}
+        body = {"ask": {"ledger": signed}}
     else:
         return head("GET", "/metrics")
     body = json.dumps(body).encode()
@@ -126,7 +127,7 @@ def let_loose(hazards):
     while not hazards.calm.wait(dice.uniform(0, 2)):
         way, role, start = dice.choice(list(CONNECTIONS)).__name__, dice.choice([*POSTS, "ledger", "gateway"]), hazards.now()
         if way == "unread_pings" and role not in STREAMS:
-            role = "keynode"
+            role = "operator"
         nodes = dice.sample(hazards.network.of(role), 3)
         command = [sys.executable, __file__, way, str(dice.uniform(4, 12)), role, *(node.url for node in nodes)]
         crowd = subprocess.Popen(command, stdout=subprocess.PIPE)

@@ -131,7 +131,7 @@ pub async fn deploy(args: DeployArgs, output: Output) -> Result<()> {
         anyhow::ensure!(!args.out.exists(), "{} exists, and may describe a live network", args.out.display());
         Ok((committee, identity_file::read(&args.key)?))
     };
-    let (mut committee, deployer) = read_inputs().map_err(|error| Exit::BadInput.because(error))?;
+    let (committee, deployer) = read_inputs().map_err(|error| Exit::BadInput.because(error))?;
 
     if committee.registrar.is_none() {
         output.progress(
@@ -144,9 +144,7 @@ pub async fn deploy(args: DeployArgs, output: Output) -> Result<()> {
     refuse_a_ledger_without_distant_witnesses(deployer.rpc()).await?;
     output.progress("Deploying, and waiting for finality");
     let advice = "No network file was written. Run the same command again; this try has cost only gas";
-    let deployment =
-        send_within(args.timeout, advice, deployment::deploy_among_parties(&deployer, &mut committee))
-            .await?;
+    let deployment = send_within(args.timeout, advice, deployment::deploy(&deployer, &committee)).await?;
     let registrar = committee.registrar;
     network_file::create(&args.out, &committee.on(&args.ledger, deployment))?;
     output.result(&Deployed { network_file: args.out, contracts: deployment.contracts, registrar })

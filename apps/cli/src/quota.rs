@@ -9,7 +9,7 @@ use veilpay_chain::{Rpc, Sender, Tag, Tx, verify_network};
 use veilpay_client::{Bucket, Prices, Quota, Quotas, RequestQuotaError};
 use veilpay_node::identity_file;
 use veilpay_payroll::Error;
-use veilpay_protocol::abi::Registrar::{nominateCall, registrarKeyCall, roundCall};
+use veilpay_protocol::abi::Executor::{nominateCall, roundCall};
 use veilpay_protocol::{Address, Network};
 
 use crate::{
@@ -212,13 +212,15 @@ async fn nominate(nominee: Address, signer: &Signer, output: Output) -> Result<N
     ensure!(!nominee.is_zero(), Exit::BadInput.because("the zero address cannot be the registrar"));
     let (network, sender, quotas) = signer.connect().await?;
     let (quotas, present) = quotas.as_registrar(Tag::Head).await.map_err(Error::from)?;
-    let fixed =
-        || Exit::Refused.because("this network was deployed with a registrar that cannot be replaced");
-    let (contract, present) = quotas.registrar_contract().zip(present).ok_or_else(fixed)?;
+    let fixed = || {
+        Exit::Refused.because("this network's registrar cannot be replaced until it runs this release's code")
+    };
+    let (contract, present) = quotas.nominations().zip(present).ok_or_else(fixed)?;
     ensure!(
         nominee != contract,
-        Exit::BadInput
-            .because(format!("{contract} is the registrar's contract. Its present key is {present}"))
+        Exit::BadInput.because(format!(
+            "{contract} is the contract that names the registrar. The present key is {present}"
+        ))
     );
     let rpc = sender.rpc();
     let (sitting, _) = rpc.sitting(&network, Tag::Head).await.map_err(Error::from)?;
@@ -229,8 +231,9 @@ async fn nominate(nominee: Address, signer: &Signer, output: Output) -> Result<N
     let seen = rpc.call(contract, &roundCall {}, Tag::Head).await.map_err(Error::from)?;
     let tx = Tx::call(contract, &nominateCall { key: nominee, seen }).spare_gas(REPLACEMENT_GAS);
     signer.send(&sender, tx, output).await?;
-    let registrar = rpc.call(contract, &registrarKeyCall {}, Tag::Finalized).await;
-    Ok(Nomination { registrar: registrar.map_err(|error| Error::from(error).after_change())?, nominee })
+    let found = quotas.as_registrar(Tag::Finalized).await;
+    let (_, registrar) = found.map_err(|error| Error::from(error).after_change())?;
+    Ok(Nomination { registrar: registrar.unwrap_or_default(), nominee })
 }
 
 async fn connect(network: &Network, timeout_s: u64) -> Result<Quotas> {
@@ -262,7 +265,7 @@ impl Signer {
         &self,
         as_registrar: bool,
         output: Output,
-        tx: impl FnOnce(&Quotas) -> Tx,
+        tx: impl Fn(&Quotas) -> Tx,
     ) -> Result<Quotas> {
         let (_, sender, mut quotas) = self.connect().await?;
         if as_registrar {
@@ -270,6 +273,9 @@ impl Signer {
             (quotas, key) = quotas.as_registrar(Tag::Head).await.map_err(Error::from)?;
             let (key, account) = (key.unwrap_or_default(), sender.address());
             ensure!(key == account, Exit::Refused.because(format!("the registrar is {key}, not {account}")));
+        }
+        if let Some(first) = quotas.of_first_executor() {
+            self.send(&sender, tx(&first), output).await?;
         }
         self.send(&sender, tx(&quotas), output).await.map(|()| quotas)
     }

@@ -113,7 +113,13 @@ impl Sample {
         let (rows, dates) = (Layout::default().payments(&self.write_bonuses()?)?.rows, PERIOD.parse()?);
         employer
             .pay(
-                Payday { period: PayPeriod { dates, off_cycle: None }, label: 1, is_held: false, rows },
+                Payday {
+                    period: PayPeriod { dates, off_cycle: None },
+                    pay_date: None,
+                    label: 1,
+                    is_held: false,
+                    rows,
+                },
                 |_| (),
             )
             .await?;

@@ -1,7 +1,8 @@
 //! Keeps a running node in step with the committees.
 //!
-//! A role works with one view of who sits. At a change, the process starts again with the next view, under the same
-//! process id. So no role has a second way to start, and a change needs nothing from whoever runs the node.
+//! A role works with one epoch of each committee. At a change, the process starts again with the next view, under the same
+//! process id. So no role has a second way to start, and a change needs nothing from whoever runs the node. Within an
+//! epoch, seats pass to spares and members move. A node takes that in while it runs, unless the seat is its own.
 //!
 //! Key nodes and gateways wait until the change is final. Operators, whose view releases nothing, go by the head. Their
 //! start is the slowest, and is then over before anybody waits for it.
@@ -14,30 +15,32 @@ use std::{
     convert::Infallible,
     env,
     pin::pin,
-    sync::Arc,
     time::{Duration, SystemTime},
 };
 
 use anyhow::{Context as _, Result, anyhow};
-use axum::Router;
-use tokio::time::{sleep, timeout};
+use axum::{Router, http::StatusCode, routing::get};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
 use veilpay_chain::{Rpc, RpcError, Sender, Tag, Tx, Watcher};
 use veilpay_localnet::{
     Role,
     changes::{role_of, same_roster},
 };
 use veilpay_node::{
-    BadConfig, Context, NodeConfig, Peer, cleartext::is_safe_for_credentials, process::start_again_with,
+    BadConfig, Context, NodeConfig, READY_FOR, cleartext::is_safe_for_credentials, process::start_again_with,
     whole_file,
 };
-use veilpay_protocol::Network;
 use veilpay_protocol::abi::Committees::{cardOfCall, epochsCall, registerCall};
+use veilpay_protocol::{Network, wire::SPARE_PATH};
 
 /// Set for a process that knows the network file's view to be outdated. Any other starts without waiting for the ledger.
 const HAS_CHANGED: &str = "VEILPAY_COMMITTEES_HAVE_CHANGED";
 const POLL: Duration = Duration::from_millis(500);
 /// While a change waits for finality. Reads wait from the first nodes' restart to the last ones'.
 const CLOSE_POLL: Duration = Duration::from_millis(50);
+const REVISION_POLL: Duration = Duration::from_secs(1);
 const STRANGERS_PATIENCE: Duration = Duration::from_secs(20);
 const REGISTER_PAUSE: Duration = Duration::from_secs(5);
 /// A node was away if the ledger gave it no answer for this long, and so many blocks became final meanwhile.
@@ -51,6 +54,8 @@ pub async fn follow(
     role: Role,
     run: impl AsyncFnOnce(Context) -> Result<()>,
 ) -> Result<()> {
+    // An operator reads its settings anew at SIGHUP. One that is not at work yet will read them anyway, and must not end.
+    let _hangups = (role == Role::Operator).then(|| signal(SignalKind::hangup())).transpose()?;
     let rpc = Rpc::new(&ctx.ledger_url).context(BadConfig)?;
     let address = ctx.identity.address();
     let sits_in = |view: &Network| role == Role::Gateway || role_of(view, address) == Some(role);
@@ -75,7 +80,7 @@ pub async fn follow(
     }
     if !has_seat {
         let member = if role == Role::Operator { "an operator" } else { "a key node" };
-        if ctx.config().url.is_none() {
+        if ctx.config().url.is_none() && !ctx.network.is_spare(address) {
             return Err(anyhow!(
                 "{address} is not {member}: it has left, or has yet to join. To wait for a seat, set `url` \
                  in node.toml, above any [table]"
@@ -91,7 +96,7 @@ pub async fn follow(
         let ended = if has_seat || role == Role::Key {
             run(ctx.clone()).await
         } else {
-            ctx.serve(Router::new()).await
+            wait_for_a_seat(&ctx, &rpc).await
         };
         ctx.shutdown.cancel();
         ended
@@ -100,6 +105,7 @@ pub async fn follow(
         let change = async {
             tokio::select! {
                 () = await_change(&ctx, role, &rpc) => tracing::info!("the committees have changed; starting again"),
+                () = follow_revisions(&ctx, role, &rpc) => tracing::info!("its own seat has changed hands; starting again"),
                 blocks = await_return(&rpc) => tracing::warn!("it has missed {blocks} blocks; starting again at the head"),
                 never = register_url(&ctx, role, &rpc, &registered), if role != Role::Gateway => match never {},
             }
@@ -126,10 +132,34 @@ pub async fn follow(
         .context("cannot start again")
 }
 
+/// Tells key nodes that it could take a seat, for as long as its ledger moves on.
+async fn wait_for_a_seat(ctx: &Context, rpc: &Rpc) -> Result<()> {
+    let (moved_at, shown) = watch::channel(None::<Instant>);
+    let watch_ledger = async {
+        let mut highest = None;
+        loop {
+            let head = rpc.header(Tag::Latest).await.ok().map(|header| header.number);
+            if head > highest {
+                highest = head;
+                moved_at.send_replace(Some(Instant::now()));
+            }
+            sleep(AWAY_POLL).await;
+        }
+    };
+    let answer = async move || match shown.borrow().is_some_and(|at| at.elapsed() < READY_FOR) {
+        true => (StatusCode::OK, "ready for a seat\n"),
+        false => (StatusCode::SERVICE_UNAVAILABLE, "its ledger does not answer, or stands still\n"),
+    };
+    tokio::select! {
+        served = ctx.serve(Router::new().route(SPARE_PATH, get(answer))) => served,
+        never = watch_ledger => never,
+    }
+}
+
 async fn read_view(ctx: &mut Context, role: Role, rpc: &Rpc) {
     loop {
         match view_for(ctx, role, rpc).await {
-            Ok(view) => return ctx.network = Arc::new(view),
+            Ok(view) => return ctx.start_with(view),
             Err(error) => tracing::warn!(%error, "cannot read who sits"),
         }
         sleep(POLL).await;
@@ -168,12 +198,9 @@ async fn await_return(rpc: &Rpc) -> u64 {
 
 /// The role reports a ledger that is down.
 async fn await_change(ctx: &Context, role: Role, rpc: &Rpc) {
-    let epochs = |view: &Network| (view.operators.epoch, view.key_nodes.epoch);
     let rosters = |view: &Network| [Role::Operator, Role::Key].map(|role| same_roster(view, role));
-    let urls =
-        |view: &Network| Vec::from_iter(Peer::operators(view).iter().map(|peer| peer.url().to_owned()));
-    let mut known = Network::clone(&ctx.network);
     loop {
+        let known = ctx.sitting();
         let newest = rpc.call(known.contracts.committees, &epochsCall, Tag::Latest).await;
         let order = newest.map_or(Ordering::Equal, |it| (it.operators, it.keyNodes).cmp(&epochs(&known)));
         let is_due = match role {
@@ -186,13 +213,45 @@ async fn await_change(ctx: &Context, role: Role, rpc: &Rpc) {
             && epochs(&next) != epochs(&known)
         {
             // Fresh shares mean nothing to an operator that is at work.
-            let is_alike = rosters(&next) == rosters(&known) && urls(&next) == urls(&known);
-            if !(role == Role::Operator && ctx.is_serving() && is_alike) {
+            if !(role == Role::Operator && ctx.is_serving() && rosters(&next) == rosters(&known)) {
                 return;
             }
-            known = next;
+            ctx.revise(next);
         }
         sleep(if order.is_gt() && role != Role::Operator { CLOSE_POLL } else { POLL }).await;
+    }
+}
+
+fn epochs(view: &Network) -> (u32, u32) {
+    (view.operators.epoch, view.key_nodes.epoch)
+}
+
+/// Gives the role each later view of its epochs. It returns once this node has got or lost a seat, or a spare's place.
+async fn follow_revisions(ctx: &Context, role: Role, rpc: &Rpc) {
+    let address = ctx.identity.address();
+    let place = |view: &Network| (view.operator_index(address), view.is_spare(address));
+    let differs_at =
+        async |tag| rpc.revision(&ctx.network, tag).await.is_ok_and(|it| it != ctx.sitting().revision);
+    loop {
+        if differs_at(Tag::Latest).await
+            && (role == Role::Operator || differs_at(Tag::Finalized).await)
+            && let Ok(next) = view_for(ctx, role, rpc).await
+            && let known = ctx.sitting()
+            && epochs(&next) == epochs(&known)
+            && next.revision != known.revision
+        {
+            match (place(&known), place(&next)) {
+                // One that waits for a seat goes on waiting when it is admitted.
+                ((None, _), (None, true)) => {}
+                (before, after) if before != after => return,
+                _ => {}
+            }
+            for seat in known.reseated(&next) {
+                tracing::info!(seat, holder = %next.operators[seat].address, "an operator's seat has changed hands");
+            }
+            ctx.revise(next);
+        }
+        sleep(REVISION_POLL).await;
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod ledger;
 mod replicas;
+mod spares;
 mod votes;
 
 use std::{collections::BTreeSet, fmt, time::Duration};
@@ -50,6 +51,7 @@ struct Status {
     /// Whether they run this program's code, if the ledger says.
     runs_own_code: Option<bool>,
     operators: Group,
+    spares: spares::Spares,
     key_nodes: Group,
     gateways: Group,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -100,6 +102,8 @@ enum State {
     Unreached,
     /// They have one, and its votes do not come.
     NotVoting,
+    /// Payslips wait for its votes at every gateway.
+    Withholding,
     /// It says that it is ready, but gives no status under its name to show it.
     Silent,
     /// A node of another network, role or seat answers at its URL.
@@ -154,6 +158,7 @@ async fn survey(file: &Network, wait_s: u64) -> (Status, Result<()>) {
         votes::discount(&mut operators, &mut key_nodes);
         let expected = Expected { key_nodes: &key_nodes.ready_ones(), ..after(&key_nodes) };
         let mut gateways = Group::ask(1, Peer::gateways(&network), expected).await;
+        votes::discount_by_gateways(&mut operators, &gateways);
         // The head is read after the nodes have answered, so none can have seen a later block become final.
         let held = [&operators, &key_nodes, &gateways]
             .into_iter()
@@ -169,9 +174,9 @@ async fn survey(file: &Network, wait_s: u64) -> (Status, Result<()>) {
                 .into_iter()
                 .for_each(|group| group.discount_above(head));
         }
-        (ledger, operators, key_nodes, gateways, change)
+        (ledger, operators, spares::Spares::of(&network, &key_nodes), key_nodes, gateways, change)
     };
-    let ((ledger, operators, key_nodes, gateways, change), verified) =
+    let ((ledger, operators, spares, key_nodes, gateways, change), verified) =
         tokio::join!(ask_in_turn, verify(&network));
 
     let groups = [&operators, &key_nodes, &gateways];
@@ -194,6 +199,7 @@ async fn survey(file: &Network, wait_s: u64) -> (Status, Result<()>) {
         contracts_verified,
         runs_own_code,
         operators,
+        spares,
         key_nodes,
         gateways,
         change,
@@ -250,7 +256,7 @@ impl Node {
     }
 
     async fn ask(peer: &Peer, expected: Expected<'_>) -> Self {
-        let (url, deadline) = (peer.url(), Instant::now() + CATCH_UP);
+        let (url, deadline) = (&peer.url(), Instant::now() + CATCH_UP);
         loop {
             let (ready, status) =
                 tokio::join!(peer.get("/readyz?alone", PATIENCE), peer.get("/v1/status", PATIENCE));
@@ -325,14 +331,17 @@ impl fmt::Display for Status {
         self.ledger.iter().try_for_each(|ledger| ledger.write_witnesses(f))?;
         let code = match self.runs_own_code {
             Some(true) => "this release's code",
-            Some(false) => "another release's code (see `veilpay committee release`)",
+            Some(false) => {
+                "another release's code, or a release that is not complete (see docs/upgrading.md)"
+            }
             None => "the ledger has not said which release's code",
         };
         match self.contracts_verified {
             true => writeln!(f, "contracts  verified: {code}, with the network file's committees")?,
             false => writeln!(f, "contracts  not verified")?,
         }
-        write!(f, "operators  {}key nodes  {}gateways   {}", self.operators, self.key_nodes, self.gateways)?;
+        write!(f, "operators  {}{}", self.operators, self.spares)?;
+        write!(f, "key nodes  {}gateways   {}", self.key_nodes, self.gateways)?;
         self.change.iter().try_for_each(|change| change.fmt(f))
     }
 }
@@ -386,6 +395,7 @@ fn write_those_that_stand_out(f: &mut fmt::Formatter<'_>, nodes: &[Node]) -> fmt
             State::Lying => "signs wrong votes",
             State::Unreached => "is not reached by the key nodes",
             State::NotVoting => "sends the key nodes no votes, or sends them late",
+            State::Withholding => "sends the gateways no votes, or wrong ones",
             State::Silent => "does not say who or how it is",
             State::WrongNode => &format!("is another node: {}", node.found.as_deref().unwrap_or_default()),
             State::Damaged => "cannot read an old block: its log is damaged, or its archive is away",

@@ -102,7 +102,7 @@ async fn deploy_code(args: DeployCodeArgs, output: Output) -> Result<()> {
     verify_network(payer.rpc(), &network).await?;
     output.progress("Deploying, and waiting for finality");
     let advice = "Run the same command again; this try has cost only gas";
-    let release = send_within(args.timeout, advice, release::deploy(&payer, &network)).await?;
+    let release = send_within(args.timeout, advice, release::deploy(&payer)).await?;
     output.result(&Deployed { release })
 }
 

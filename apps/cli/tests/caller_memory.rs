@@ -224,9 +224,9 @@ async fn unread_copies(net: &TestNet) -> Form {
     let calculator = Calculator::deploy(net).await;
     let constants = (0..MAX_REQUEST_HANDLES as u64).map(|index| Operation::Constant(u64::MAX - index));
     let handles = calculator.run(&constants.collect::<Vec<_>>()).await.unwrap().1;
-    let asked = calculator.client.decrypt(&calculator.owner, &handles).unfolded().timeout(PATIENCE);
-    let body =
-        json!({ "request": asked.request().request, "signature": asked.request().signature }).to_string();
+    let asked =
+        calculator.client.decrypt(&calculator.owner, &handles).unfolded().via_ledger().timeout(PATIENCE);
+    let body = json!(asked.call(0)).to_string();
     asked.await.unwrap();
     let copy = |it| [http2_post(it, "/v1/decrypt"), frame(DATA, END_STREAM, it, body.as_bytes())].concat();
     Form::new("unread copies", 24, http2(250, copy))
@@ -335,6 +335,8 @@ async fn no_caller_makes_a_node_hold_more_than_its_limits_or_keeps_another_out()
     let mut at_gateway = common_forms("/v1/claims", None);
     at_gateway.push(unread_copies(&net).await);
     at_gateway.push(long_replies(&net, NodeId::operator(3)).await);
+    let at_key_node =
+        ["/v1/claims", "/v1/shares"].into_iter().flat_map(|path| common_forms(path, None)).collect();
     let mut at_ledger = common_forms("/", Some("/"));
     at_ledger.extend(ledger_forms());
 
@@ -349,7 +351,7 @@ async fn no_caller_makes_a_node_hold_more_than_its_limits_or_keeps_another_out()
     tokio::join!(
         ledger.withstands(at_ledger, MAX_LEDGER_GROWTH_MB),
         gateway.withstands(at_gateway, MAX_GROWTH_MB),
-        key_node.withstands(common_forms("/v1/claims", Some("/v1/shares/covered")), MAX_GROWTH_MB),
+        key_node.withstands(at_key_node, MAX_GROWTH_MB),
         operator.withstands(common_forms("/v1/votes", Some("/v1/results/covered")), MAX_GROWTH_MB),
     );
 }

@@ -40,7 +40,7 @@ fn url(net: &TestNet, path: &str) -> String {
 }
 
 fn body_of(signed: &SignedRequest) -> String {
-    json!({ "request": signed.request, "signature": signed.signature }).to_string()
+    json!({ "ask": { "ledger": signed } }).to_string()
 }
 
 /// As many of the widest values as one request may name, which only the calculator's owner may read.

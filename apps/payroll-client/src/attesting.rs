@@ -1,10 +1,22 @@
 //! Finishing a proof with the key nodes' word that its checks are zero.
 
-use alloy_primitives::{B256, Bytes, I256};
+use alloy_primitives::{Address, B256, Bytes, I256, Log};
 use alloy_sol_types::SolCall;
 use futures::future::try_join_all;
 
-use crate::{Error, Firm, Host, HostError, abi::network};
+use crate::{
+    Error, Firm, Host, HostError,
+    abi::{Contract, network},
+    firm::events,
+};
+
+/// What a transaction has left for the key nodes to check: of a funding, a claim or an advance. Mostly there is nothing.
+pub fn checks_in(firm: Address, logs: &[Log]) -> Vec<B256> {
+    let funding =
+        events::<Contract::FundingRequested>(firm, logs).last().into_iter().flat_map(|it| it.checks);
+    let claims = events::<Contract::CoverClaimed>(firm, logs).map(|it| it.check);
+    funding.chain(claims).chain(events::<Contract::AdvanceRequested>(firm, logs).map(|it| it.check)).collect()
+}
 
 impl<H: Host> Firm<H> {
     pub(crate) async fn send_attested<C: SolCall>(

@@ -4,16 +4,26 @@ use alloy_primitives::{Address, B256, Bytes, FixedBytes, U256, keccak256};
 use alloy_sol_types::SolValue;
 use veilpay_payroll_rules::AMOUNT_LIMBS;
 
-use crate::{Network, Plaintext, abi::Period};
+use crate::{Network, Plaintext, abi::Period, grants::IN_TABLE};
 
-/// What a worker's entry keeps of a payment's inputs.
+/// What tells one payment from another: its table and row, or for earlier code a hash of its inputs.
 pub(crate) type Digest = FixedBytes<25>;
 
-/// For a bonus, or a line of an itemised payment.
+/// For all inputs of a batch that pays these workers.
+pub fn batch(period: &Period, accounts: &[Address]) -> Address {
+    let words: Vec<u8> = accounts.iter().flat_map(|it| it.into_word().0).collect();
+    Address::from_word(keccak256((key(period), keccak256(words)).abi_encode()))
+}
+
+/// For an itemised net that may have to cover a debt. Earlier code took every input of a payment so.
 pub fn pay(period: &Period, account: Address) -> Address {
+    derive(key(period), account)
+}
+
+fn key(period: &Period) -> B256 {
     let days =
         if period.offCycle.is_zero() { u32::from(period.first) << 16 | u32::from(period.last) } else { 0 };
-    derive(keccak256((days, period.offCycle).abi_encode()), account)
+    keccak256((days, period.offCycle).abi_encode())
 }
 
 /// For a salary or a limit.
@@ -67,6 +77,14 @@ pub(crate) fn handle(network: &Network, firm: Address, sender: Address, input: &
     handle
 }
 
+/// What a payment's [`Digest`] has in common with the handle of its net pay, if it is a row of a table.
+pub(crate) type RowId = FixedBytes<24>;
+
+pub(crate) fn row_id(digest_or_handle: &[u8]) -> RowId {
+    RowId::from_slice(&digest_or_handle[..RowId::len_bytes()])
+}
+
+/// The digest of a payment which earlier code made with these inputs.
 pub(crate) fn digest(inputs: &[B256]) -> Digest {
     let whole = if let [only] = inputs { *only } else { keccak256(inputs.abi_encode_packed()) };
     Digest::from_slice(&whole[..Digest::len_bytes()])
@@ -79,5 +97,5 @@ pub(crate) fn is_start(handle: B256) -> bool {
 
 /// A handle's width, and the bound on each of its limbs.
 pub(crate) fn shape(handle: B256) -> (u8, u64) {
-    (handle[25], U256::from_be_slice(&handle[26..]).to())
+    (handle[25] & !IN_TABLE, U256::from_be_slice(&handle[26..]).to())
 }

@@ -7,7 +7,6 @@ use crate::{
     Error, Firm, Host,
     abi::{self, Contract, Coverage::CoverProof},
     firm::events,
-    witness::limb_of_product,
 };
 
 /// The share of a debt that a pay repays is public, so it is rounded down to a whole percent.
@@ -69,6 +68,12 @@ impl Claim {
             proof: CoverProof { pay, period, slack: inputs.pop().unwrap_or_default(), carries: inputs },
         }
     }
+}
+
+/// Limb `i` of an input times `factor`, as the cipher computes it.
+fn limb_of_product(value: u64, factor: u16, i: usize) -> i64 {
+    let byte = |value: u64| i64::from(value.to_le_bytes()[i]);
+    byte(value) * i64::from(factor % 256) + byte(value << 8) * i64::from(factor / 256)
 }
 
 impl<H: Host> Firm<H> {

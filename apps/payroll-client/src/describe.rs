@@ -6,7 +6,7 @@ use alloy_primitives::Address;
 use alloy_sol_types::SolInterface;
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
-use veilpay_payroll_rules::{Cents, Hex, Micros, Rate, Review, Severity, sheet::Row};
+use veilpay_payroll_rules::{Cents, Hex, Micros, Raise, Rate, Review, Severity, sheet::Row};
 
 use crate::{
     Amounts, Backing, Error, Items, Job, Lines, NewTerms, Newcomer, Pay, PayPeriod, Payday, Withdrawal,
@@ -33,6 +33,8 @@ pub struct Effect {
     pub worker: Address,
     /// As the firm has it. It is empty for a worker who has none.
     pub name: String,
+    /// Its staff number, likewise.
+    pub number: String,
     pub amounts: Vec<(&'static str, Micros)>,
     /// They are the employer's.
     pub texts: Vec<(&'static str, String)>,
@@ -50,7 +52,7 @@ impl Check {
     /// Those of a review.
     pub fn all_in(review: &Review) -> Vec<Self> {
         let doubts = review.findings.iter().filter(|it| it.severity() == Severity::Doubt);
-        doubts.map(|it| Self { message: it.to_string(), details: it.details() }).collect()
+        doubts.map(|it| Self { message: it.to_string(), details: review.details(it) }).collect()
     }
 }
 
@@ -72,13 +74,20 @@ pub struct WorkerFacts {
     /// It has had this pay, or is hired or dismissed already.
     pub is_done: bool,
     pub name: String,
+    pub number: String,
     pub salary: Cents,
     pub limit: Cents,
 }
 
 impl WorkerFacts {
     fn effect(&self, worker: Address) -> Effect {
-        Effect { worker, name: self.name.clone(), amounts: Vec::new(), texts: Vec::new() }
+        Effect {
+            worker,
+            name: self.name.clone(),
+            number: self.number.clone(),
+            amounts: Vec::new(),
+            texts: Vec::new(),
+        }
     }
 }
 
@@ -103,6 +112,9 @@ impl Job {
         match self {
             Self::Hire { rows, .. } => of(rows),
             Self::SetTerms(rows) => of(rows),
+            Self::Roster(it) => {
+                of(&mut it.hires).into_iter().chain(of(&mut it.changes)).chain(&mut it.leavers).collect()
+            }
             Self::Pay(payday) => of(&mut payday.rows),
             Self::Dismiss(workers) => workers.iter_mut().collect(),
             Self::Reverse { worker, .. } => vec![worker],
@@ -119,6 +131,7 @@ impl Job {
         match self {
             Self::Hire { rows, takes_back } => Ok(of_hires(rows, *takes_back, &facts.workers)),
             Self::SetTerms(rows) => Ok(of_terms(rows, &facts.workers)),
+            Self::Roster(_) => self.describe_parts(facts),
             Self::Pay(payday) => Ok(of_payday(payday, &facts.workers)),
             Self::Reverse { worker, payment, note } => {
                 let (period, Lines { gross, reimbursement, .. }) =
@@ -141,6 +154,19 @@ impl Job {
                 Ok(Description { words: self.in_words(rows.len(), &facts.rates)?, rows })
             }
         }
+    }
+
+    fn describe_parts(&self, facts: &Facts) -> Result<Description, Error> {
+        let (mut words, mut all, mut workers) = (Vec::new(), Vec::new(), facts.workers.iter().cloned());
+        for part in self.parts() {
+            let workers = workers.by_ref().take(part.workers().len()).collect();
+            let mut own = part.describe(&Facts { workers, ..Facts::default() })?;
+            let status = matches!(part, Self::Dismiss(_)).then(|| ("new status", "dismissed".to_owned()));
+            own.rows.iter_mut().for_each(|row| row.texts.extend(status.clone()));
+            words.push(own.words);
+            all.extend(own.rows);
+        }
+        Ok(Description { words: words.join(" "), rows: all })
     }
 
     /// For a job that has no amount for each of its `count` workers.
@@ -195,7 +221,7 @@ impl Job {
             Self::Call(data) => {
                 of_call(Call::abi_decode_validate(data).map_err(|_| Error::Indescribable)?, rates)?
             }
-            Self::Hire { .. } | Self::SetTerms(_) | Self::Pay(_) | Self::Reverse { .. } => {
+            Self::Hire { .. } | Self::SetTerms(_) | Self::Roster(_) | Self::Pay(_) | Self::Reverse { .. } => {
                 return Err(Error::Indescribable);
             }
         })
@@ -226,11 +252,14 @@ fn of_call(call: Call, rates: &Rates) -> Result<String, Error> {
 
 fn of_hires(file: &[Row<Newcomer>], takes_back: bool, facts: &[WorkerFacts]) -> Description {
     let (mut rows, mut salaries) = (Vec::new(), Vec::new());
-    for (Row { worker, value: Newcomer { name, terms }, .. }, now) in file.iter().zip(facts) {
+    for (Row { worker, value: Newcomer { name, terms, number, raise, dated }, .. }, now) in
+        file.iter().zip(facts)
+    {
         let mut row = Effect { name: name.clone(), ..now.effect(*worker) };
         if !now.is_done {
             salaries.push(terms.salary);
             row.amounts.push(("salary", terms.salary.into()));
+            row.texts.extend(of_profile(Some(number).filter(|it| !it.is_empty()), *raise, *dated));
             row.amounts.extend(terms.limit.map(|it| ("limit", it.into())));
             row.texts
                 .extend((!now.name.is_empty() && now.name != *name).then(|| ("old name", now.name.clone())));
@@ -258,9 +287,13 @@ fn of_terms(file: &[Row<NewTerms>], facts: &[WorkerFacts]) -> Description {
     };
     let rows = file.iter().zip(facts).map(|(Row { worker, value, .. }, now)| Effect {
         amounts: change("old salary", now.salary, "salary", value.salary)
+            .chain(change("old salary", now.salary, "later salary", value.raise.map(|it| it.salary)))
             .chain(change("old limit", now.limit, "limit", value.limit))
             .collect(),
-        texts: Vec::from_iter(value.name.clone().map(|it| ("new name", it))),
+        texts: (value.name.clone().map(|it| ("new name", it)).into_iter())
+            .chain(of_profile(value.number.as_ref(), value.raise, value.dated))
+            .chain(value.ends_raise.then(|| ("waiting raise", "none".into())))
+            .collect(),
         ..now.effect(*worker)
     });
     let salaries = file.iter().zip(facts).filter_map(|(row, now)| Some((now.salary, row.value.salary?)));
@@ -273,7 +306,10 @@ fn of_terms(file: &[Row<NewTerms>], facts: &[WorkerFacts]) -> Description {
     Description { words, rows: rows.collect() }
 }
 
-fn of_payday(Payday { period, rows: file, label, is_held }: &Payday, facts: &[WorkerFacts]) -> Description {
+fn of_payday(
+    Payday { period, pay_date, rows: file, label, is_held }: &Payday,
+    facts: &[WorkerFacts],
+) -> Description {
     let (mut rows, mut salaries, mut bonuses, mut itemised) =
         (Vec::new(), Vec::new(), Vec::new(), Vec::new());
     for (Row { worker, value: Pay { amounts, note }, .. }, now) in file.iter().zip(facts) {
@@ -305,6 +341,9 @@ fn of_payday(Payday { period, rows: file, label, is_held }: &Payday, facts: &[Wo
     if rows.len() < file.len() {
         words += &format!(" The file has {} more, paid before.", file.len() - rows.len());
     }
+    if let Some(date) = pay_date {
+        words += &format!(" The pay date is {date}.");
+    }
     if *label != 0 {
         words += &format!(" The run gets the number {label}.");
     }
@@ -312,6 +351,16 @@ fn of_payday(Payday { period, rows: file, label, is_held }: &Payday, facts: &[Wo
         words += " It is not held, so it can be paid for good without a release.";
     }
     Description { words, rows }
+}
+
+fn of_profile(
+    number: Option<&String>,
+    raise: Option<Raise>,
+    dated: Option<Raise>,
+) -> impl Iterator<Item = (&'static str, String)> {
+    let raise = raise.map(|it| ("waiting raise", format!("to {}, from {}", it.salary, it.from)));
+    let dated = dated.map(|it| ("earlier salary", format!("{}, before {}", it.replaces, it.from)));
+    number.map(|it| ("new staff number", it.clone())).into_iter().chain(raise).chain(dated)
 }
 
 fn of_payees(payees: &[Address; 6]) -> String {

@@ -98,6 +98,14 @@ pub enum Error {
     DeadEnd(Address),
     #[error("that is the address that you use now. Name one with another key")]
     OwnSpare,
+    #[error(
+        "this spare was named before the ledger was restored, so its takeover is only announced. Ask again after {}. \
+         Any use of the present key until then ends the announcement",
+        .0.strftime("%F %R UTC")
+    )]
+    TakeoverWaits(jiff::Timestamp),
+    #[error("that amount went to {0} under this reference. A withdrawal to another address needs a new one")]
+    WithdrawnTo(Address),
     #[error("{key} has said that its tokens are those of {wallet}, so only that wallet can move them")]
     HeldForAnother { key: Address, wallet: Address },
     #[error("{0} holds the tokens of several wallets, so they move only through a firm that named it")]
@@ -122,6 +130,10 @@ pub enum Error {
     Unreadable(Address),
     #[error("{0} has no such payment")]
     NoPayment(Address),
+    #[error("{0}")]
+    UnknownNumber(String),
+    #[error("only the employer can look staff numbers up. Approve the proposal itself, which shows them")]
+    NumbersAreSealed,
     #[error("{0} was never hired by this firm")]
     NotAWorker(Address),
     #[error("there is no run {0}")]
@@ -138,6 +150,11 @@ pub enum Error {
     TooLarge,
     #[error("the network rejected a proof that this client made")]
     ProofRejected,
+    #[error(
+        "the operators rejected a batch's proof, and took its amounts for zero. Nothing can be paid until {0} of the due \
+         payments are reversed. The register names them. Then pay the file again"
+    )]
+    BadProof(usize),
     #[error("the ledger names a headroom that this firm does not hold, so it was not opened")]
     ForeignHeadroom,
     #[error(transparent)]
@@ -183,7 +200,10 @@ impl Error {
 impl From<HostError> for Error {
     fn from(error: HostError) -> Self {
         match &error {
-            HostError::Reverted(data) => Refusal::abi_decode(data).map_or(Self::Host(error), Self::Refused),
+            HostError::Reverted(data) => match Refusal::abi_decode(data) {
+                Ok(Refusal::TakeoverWaits(it)) => Self::TakeoverWaits(crate::revival::time(it.opensAt.to())),
+                refusal => refusal.map_or(Self::Host(error), Self::Refused),
+            },
             _ => Self::Host(error),
         }
     }
@@ -221,6 +241,7 @@ fn explain(refusal: &Refusal) -> String {
         Refusal::PaidForSomeDays(it) => format!("{} was paid for some of these days", it.account),
         Refusal::PaidByPredecessor(_) => "the firm paid for some of these days before it moved".into(),
         Refusal::YearNotStarted(it) => format!("the firm is still in tax year {}", it.current),
+        Refusal::PayDateOutsideYear(it) => format!("the pay date must lie in the firm's tax year, {}", it.current),
         Refusal::YearNotNext(it) => format!("only the year after {} can be started", it.current),
         Refusal::RatesAboveWholePay(_) => "the rates add up to more than 100%".into(),
         Refusal::RunsDue(_) => "the payments that are due must be released first".into(),
@@ -230,7 +251,7 @@ fn explain(refusal: &Refusal) -> String {
         }
         Refusal::StillMoving(_) => "the firm has not finished moving".into(),
         Refusal::StillInOldFirm(it) => format!("{} still works for the old firm", it.account),
-        Refusal::ReferenceUsed(_) => "this reference was used for another amount".into(),
+        Refusal::ReferenceUsed(_) => "this reference was used for another amount or recipient".into(),
         Refusal::AlreadyDone(it) => format!("that was done in block {}", it.blockNumber),
         Refusal::InvalidOfficers(_) => "the employer and the second approver must differ".into(),
         Refusal::NoCredit(it) => format!("{} has no credit with this firm", it.account),
@@ -294,6 +315,9 @@ fn explain(refusal: &Refusal) -> String {
             "this network runs an earlier release's contracts, which this program only reads. Its key nodes upgrade \
             them with `veilpay network deploy-code` and `veilpay committee release`. Until then, use the earlier program"
                 .into()
+        }
+        Refusal::NoSecondExecutor(_) => {
+            "this network is being upgraded, and too few of its operators run the new program yet. Try again later".into()
         }
         // Only a faulty client meets the others.
         other => format!("{other:?}"),

@@ -10,17 +10,20 @@ use veilpay_payroll_rules::{Cents, Hex, Micros};
 
 use crate::{
     Error, Host, HostError, Message, Names, Network, Opening, PayPeriod, PaymentId,
-    abi::{Contract, Contract::ContractErrors as Refusal, Holds, Rates, Run, Views, network, token},
+    abi::{
+        Contract, Contract::ContractErrors as Refusal, Holds, Rates, Run, Standing, Views, network, token,
+    },
     approval::LONGEST_VALIDITY_S,
     bindings,
+    earlier_code::{self, if_known},
     lineage::Lineage,
     secret::Secret,
 };
 
 const PROXY: &str = include_str!("../../../contracts/artifacts/Proxy.bin");
-const CALLS_PER_QUERY: usize = 64;
+pub(crate) const CALLS_PER_QUERY: usize = 64;
 const ACCOUNTS_PER_CALL: usize = 250;
-const HANDLES_PER_REQUEST: usize = 32;
+pub(crate) const HANDLES_PER_REQUEST: usize = 32;
 const IN_FLIGHT: usize = 32;
 /// So often something is begun again that another change has spoiled, each time for gas.
 pub(crate) const TRIES_UNDER_CHANGE: usize = 16;
@@ -35,6 +38,14 @@ const FINALITIES_PER_APPROVAL: u64 = 8;
 pub struct Firm<H> {
     pub(crate) host: H,
     pub(crate) address: Address,
+}
+
+/// What is public about one worker.
+pub(crate) struct Record {
+    pub worker: crate::abi::Worker,
+    pub salary: B256,
+    /// The payments of earlier code from which its sums must still be worked out.
+    pub unsummed: u16,
 }
 
 /// The firm that an employer wants to have. Its address follows from these and the employer's.
@@ -215,10 +226,13 @@ impl<H: Host> Firm<H> {
         &self,
         period: &PayPeriod,
         accounts: &[Address],
-    ) -> Result<Vec<Views::Standing>, Error> {
+    ) -> Result<Vec<Standing>, Error> {
         let period = period.encode()?;
-        self.view_list(accounts, |accounts| Contract::standingsOfCall { period: period.clone(), accounts })
-            .await
+        let call = |accounts| Contract::standingsForCall { period: period.clone(), accounts };
+        match if_known(self.view_list(accounts, call).await)? {
+            Some(standings) => Ok(standings),
+            None => self.earlier_standings(period, accounts).await,
+        }
     }
 
     /// Reads the final state.
@@ -228,10 +242,12 @@ impl<H: Host> Firm<H> {
 
     /// The same for a reader, who must not be stopped by a view that an earlier release's code lacks.
     pub async fn view_if_known<C: SolCall>(&self, call: C) -> Result<Option<C::Return>, Error> {
-        match self.view(call).await {
-            Err(Error::Refused(Refusal::UnknownFunction(_))) => Ok(None),
-            found => found.map(Some),
-        }
+        if_known(self.view(call).await)
+    }
+
+    /// For calls of several kinds, which are all answered at one block.
+    pub(crate) async fn view_raw(&self, calls: Vec<Bytes>) -> Result<Vec<Bytes>, Error> {
+        Ok(self.host.view(self.address, calls).await?)
     }
 
     pub(crate) async fn view_each<C: SolCall>(
@@ -254,8 +270,14 @@ impl<H: Host> Firm<H> {
         Ok(in_parallel(pages).await?.into_iter().flatten().collect())
     }
 
-    pub(crate) async fn workers(&self, accounts: &[Address]) -> Result<Vec<Contract::workerOfReturn>, Error> {
-        self.view_each(accounts.iter().map(|&account| Contract::workerOfCall { account })).await
+    pub(crate) async fn workers(&self, accounts: &[Address]) -> Result<Vec<Record>, Error> {
+        let page = |some: &[Address]| self.view(Contract::workersOfCall { accounts: some.to_vec() });
+        let pages = Vec::from_iter(accounts.chunks(ACCOUNTS_PER_CALL).map(page));
+        let Some(pages) = if_known(in_parallel(pages.into_iter()).await)? else {
+            return self.earlier_workers(accounts).await;
+        };
+        let all = pages.into_iter().flat_map(|it| it.workers.into_iter().zip(it.salaries).zip(it.unsummed));
+        Ok(all.map(|((worker, salary), unsummed)| Record { worker, salary, unsummed }).collect())
     }
 
     /// A worker's sums and extras for a year, both as one block has them.
@@ -268,24 +290,6 @@ impl<H: Host> Firm<H> {
         let (sums, extras) =
             (decode::<Contract::sumsOfCall>(&outputs[0])?, decode::<Contract::extrasOfCall>(&outputs[1])?);
         if sums.is_empty() { Err(Error::NoPayment(account)) } else { Ok((sums, extras)) }
-    }
-
-    pub(crate) async fn has_granted(&self, reader: Address, list: &[B256]) -> Result<bool, Error> {
-        Ok(self.have_granted(reader, [list.to_vec()]).await?[0])
-    }
-
-    pub(crate) async fn have_granted(
-        &self,
-        reader: Address,
-        lists: impl IntoIterator<Item = Vec<B256>>,
-    ) -> Result<Vec<bool>, Error> {
-        let calls: Vec<_> =
-            lists.into_iter().map(|list| network::appThatGrantedCall { reader, list }).collect();
-        let pages =
-            calls.chunks(CALLS_PER_QUERY).map(|calls| self.view_at(self.host.network().executor, calls));
-        // With the closure inside it, the future would not be `Send`.
-        let pages = Vec::from_iter(pages).into_iter();
-        Ok(in_parallel(pages).await?.into_iter().flatten().map(|app| app == self.address).collect())
     }
 
     pub(crate) async fn view_at<C: SolCall>(
@@ -355,17 +359,31 @@ impl<H: Host> Firm<H> {
         Ok(self.host.open(reader, list, Opening::Values).await?.iter().map(|it| it.value).collect())
     }
 
-    /// Opens salaries and limits. One that is unset is zero.
+    /// Opens handles that were each granted alone or by a table's rule. One that is unset is zero.
+    pub(crate) async fn open_each(
+        &self,
+        reader: Address,
+        handles: impl IntoIterator<Item = B256>,
+    ) -> Result<BTreeMap<B256, i128>, Error> {
+        let handles = Vec::from_iter(handles.into_iter().filter(|it| !it.is_zero()).collect::<BTreeSet<_>>());
+        let reads =
+            Vec::from_iter(handles.chunks(HANDLES_PER_REQUEST).map(|some| self.open_list(reader, some)));
+        let values = in_parallel(reads.into_iter()).await?.concat();
+        Ok(handles.into_iter().zip(values).chain([Default::default()]).collect())
+    }
+
+    /// The same for salaries and limits.
     pub(crate) async fn open_terms(
         &self,
         reader: Address,
         handles: impl IntoIterator<Item = B256>,
     ) -> Result<BTreeMap<B256, Cents>, Error> {
-        let handles = Vec::from_iter(handles.into_iter().filter(|it| !it.is_zero()).collect::<BTreeSet<_>>());
-        let values =
-            in_parallel(handles.chunks(HANDLES_PER_REQUEST).map(|some| self.open_list(reader, some))).await?;
-        let cents = values.into_iter().flatten().map(|value| Cents(value as u64));
-        Ok(handles.into_iter().zip(cents).chain([Default::default()]).collect())
+        Ok(self
+            .open_each(reader, handles)
+            .await?
+            .into_iter()
+            .map(|(it, value)| (it, Cents(value as u64)))
+            .collect())
     }
 
     /// The secret and the names of a worker, or of the firm itself.
@@ -395,7 +413,8 @@ impl<H: Host> Firm<H> {
 }
 
 pub(crate) fn decode<C: SolCall>(output: &Bytes) -> Result<C::Return, Error> {
-    C::abi_decode_returns(output).map_err(|error| HostError::Other(error.into()).into())
+    C::abi_decode_returns(&earlier_code::padded::<C>(output))
+        .map_err(|error| HostError::Other(error.into()).into())
 }
 
 /// The events of one kind that `emitter` has among `logs`.

@@ -1,6 +1,6 @@
 //! What the client needs from wherever it runs.
 
-use alloy_primitives::{Address, B256, Bytes, Log};
+use alloy_primitives::{Address, B256, Bytes, Log, keccak256};
 use serde::{Deserialize, Serialize};
 
 use crate::{Message, Network};
@@ -72,7 +72,7 @@ pub trait Host: Clone {
         topics: Vec<Option<B256>>,
     ) -> Result<Vec<TxLog>, HostError>;
 
-    /// The network's first block, and its newest final one. Only a host that moves the tokens of former keys needs this and the next.
+    /// The network's first block, and its newest final one. A host that moves no tokens of former keys can do without this and the next.
     async fn final_blocks(&self) -> Result<(u64, u64), HostError> {
         Err(HostError::Pruned)
     }
@@ -93,7 +93,8 @@ pub trait Host: Clone {
 
     /// Sends a transaction, and gives its logs once it is final. Without `gas`, it is estimated. Hundreds of calls may be
     /// made at once, and the host lets into the ledger's pool as many as suit it. It sends nothing unless
-    /// [`check_version`](Self::check_version) passes.
+    /// [`check_version`](Self::check_version) passes. Once a block has it, the host may begin to [`attest`](Self::attest)
+    /// its [checks](crate::checks_in), which spares a second wait for finality.
     async fn send(&self, to: Address, data: Bytes, gas: Option<u64>) -> Result<Vec<Log>, HostError>;
 
     /// The same for a call to a token. A relayer pays for it only as that of a `worker`: a firm, and an address that it hired.
@@ -117,7 +118,10 @@ pub trait Host: Clone {
     /// An input for each, in order. Equal plaintexts must give equal bytes, on every host.
     async fn encrypt(&self, app: Address, values: Vec<Plaintext>) -> Result<Vec<Bytes>, HostError>;
 
-    /// Decrypts up to 32 handles that are one whole granted list, or were each granted alone.
+    /// All inputs of one table, under one proof. Likewise, equal plaintexts must give equal bytes.
+    async fn encrypt_batch(&self, app: Address, values: Plaintexts) -> Result<Bytes, HostError>;
+
+    /// Decrypts up to 32 handles that are one whole granted list, or were each granted alone or by a table's rule.
     async fn open(&self, reader: Address, handles: &[B256], how: Opening) -> Result<Vec<Opened>, HostError>;
 
     /// A public value, with the key nodes' signatures on it.
@@ -145,6 +149,26 @@ pub struct Plaintext {
     pub sender: Address,
     /// Seeds the ChaCha20 from which the cipher takes all its randomness. It is as secret as the value.
     pub seed: B256,
+}
+
+/// What the inputs of one table are made from.
+#[derive(Clone, Serialize)]
+pub struct Plaintexts {
+    /// Each with its width.
+    pub values: Vec<(u64, u8)>,
+    /// The address that they are bound to.
+    pub sender: Address,
+    /// As for one [`Plaintext`].
+    pub seed: B256,
+}
+
+impl Plaintexts {
+    /// Its own seed follows from `seed` and from all of its values, so no randomness serves two batches.
+    pub(crate) fn new(seed: B256, sender: Address, values: Vec<(u64, u8)>) -> Self {
+        let mut all = [b"batch", seed.as_slice(), sender.as_slice()].concat();
+        all.extend(values.iter().flat_map(|&(value, limbs)| value.to_be_bytes().into_iter().chain([limbs])));
+        Self { values, sender, seed: keccak256(all) }
+    }
 }
 
 /// What a decryption is for.

@@ -7,7 +7,7 @@ use jiff::{ToSpan, civil::Date};
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 use veilpay_payroll_rules::{
-    AMOUNT_LIMBS, AmountError, Cents, Hex, Micros, Period, PeriodName,
+    AMOUNT_LIMBS, AmountError, Cents, Hex, Micros, Period, PeriodName, Roster,
     sheet::{Amounts, Items, NewTerms, Newcomer, Pay, Row},
 };
 
@@ -52,10 +52,12 @@ pub enum Job {
         /// Dismissed workers may be among them.
         takes_back: bool,
     },
-    /// Changes salaries, limits and names.
+    /// Changes salaries, limits, names and staff numbers.
     SetTerms(Vec<Row<NewTerms>>),
     /// Ends pay and credit.
     Dismiss(#[ts(as = "Vec<Hex>")] Vec<Address>),
+    /// Does those three under one approval.
+    Roster(Roster),
     /// Pays those who have no pay for the period.
     Pay(Payday),
     /// Takes back a payment that is still due.
@@ -140,6 +142,10 @@ pub struct PaymentId {
 pub struct Payday {
     /// The only name that a payday has.
     pub period: PayPeriod,
+    /// The day on which it counts as paid. It must lie in the firm's tax year, whichever days the period has.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[ts(as = "Option<String>", optional)]
+    pub pay_date: Option<Date>,
     /// The employer's own number for it.
     pub label: u32,
     /// Its payments stay due until an officer releases them.
@@ -210,6 +216,23 @@ impl Inputs for Amounts {
 /// An amount of one worker, with its width.
 pub(crate) fn amount(cents: Cents) -> Result<(u64, u8), AmountError> {
     Ok((cents.within(AMOUNT_LIMBS)?.0, AMOUNT_LIMBS))
+}
+
+impl Payday {
+    /// Its pay date as the contract takes it.
+    pub(crate) fn pay_day(&self) -> Result<u16, Error> {
+        match self.pay_date.map(PayPeriod::day).transpose()? {
+            Some(0) => Err(Error::PeriodOutOfRange),
+            day => Ok(day.unwrap_or(0)),
+        }
+    }
+}
+
+impl abi::Run {
+    /// `None` if the employer gave none.
+    pub fn pay_date(&self) -> Option<Date> {
+        (self.payDate != 0).then(|| PayPeriod::date(self.payDate))
+    }
 }
 
 impl fmt::Display for PayPeriod {

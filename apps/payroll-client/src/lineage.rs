@@ -79,7 +79,7 @@ mod tests {
     #[test]
     fn a_renewed_secret_opens_every_earlier_note_and_an_earlier_one_no_later_note() {
         let (mut firm, ann) = (Lineage::first(Secret::derive(b"firm")), Address::repeat_byte(1));
-        let names = Names { firm: "Acme".into(), worker: "Ann".into() };
+        let names = Names { firm: "Acme".into(), worker: "Ann".into(), ..Names::default() };
         let mut own = Lineage::first(firm.present.of_worker(ann, 0));
         let (mut notes, mut keys) = (Vec::new(), Vec::new());
         for round in 1..=4 {

@@ -13,10 +13,19 @@ const KEY_SIGNATURE: usize = 65;
 #[allow(missing_docs)]
 pub struct Network {
     pub chain_id: u64,
+    /// The one that every hash and signature names.
     pub executor: Address,
+    /// The one that runs tables, on a network that began without it.
+    pub second_executor: Option<Address>,
     pub decryption: Address,
     pub app_registry: Address,
     pub releases: Address,
+}
+
+impl Network {
+    pub(crate) fn newest_executor(&self) -> Address {
+        self.second_executor.unwrap_or(self.executor)
+    }
 }
 
 sol! {

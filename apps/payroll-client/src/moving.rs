@@ -226,10 +226,10 @@ impl<'a, H: Host, P: Predecessor> Move<'a, H, P> {
             });
             let limit = limit.or(lowered).filter(|&it| it != limit_now.unwrap_or_default());
             if copied.get(&worker) != Some(&true) {
-                let value = Newcomer { name: String::new(), terms: Terms { salary, limit } };
+                let value = Newcomer { terms: Terms { salary, limit }, ..Newcomer::default() };
                 hires.push(Row { line: 0, worker, value });
             } else if salary != salary_now || limit.is_some() {
-                let value = NewTerms { salary: Some(salary), limit, name: None };
+                let value = NewTerms { salary: Some(salary), limit, ..NewTerms::default() };
                 changes.push(Row { line: 0, worker, value });
             }
         }

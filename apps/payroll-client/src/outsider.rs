@@ -46,7 +46,7 @@ impl<H: Host> Firm<H> {
         // In this order, a reversal meanwhile makes the copy outdated if it no longer makes it due.
         let due = self.payments_due(worker, year).await?;
         let since = self.postings(worker, block, |_| false).await?;
-        let runs = in_parallel(since.iter().map(|posting| self.run(posting.run))).await?;
+        let runs = in_parallel(since.iter().map(|posting| self.run_of(posting))).await?;
         let outdated_by = since.iter().zip(runs).rfind(|(_, run)| run.year == year).map(|(it, _)| it.run);
         Ok((outdated_by, due.iter().any(|due| since.iter().all(|it| it.id() != *due))))
     }
@@ -56,6 +56,7 @@ impl<H: Host> Firm<H> {
         let earlier = self.view_each(earlier).await?;
         Ok(Totals {
             period: PayPeriod::of(record),
+            pay_date: record.pay_date(),
             payments: record.payments,
             // In this order, books that are neither due nor outdated are all that the run will ever have.
             is_due: run > self.summary().await?.fundedRuns.to(),

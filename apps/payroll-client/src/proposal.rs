@@ -43,6 +43,12 @@ pub struct Proposal {
     pub(crate) name_keys: BTreeMap<Address, Secret>,
     /// The most that a step may take. A ledger's limit can change, and an approver must get the same steps.
     pub(crate) step_gas: u64,
+    /// The most that a worker needs to bring its sums along from earlier code. Other pay could change that meanwhile.
+    #[serde(default)]
+    pub(crate) carrying_gas: u64,
+    /// Its last batch may. A second approver could not make that step again, since it cannot open the treasury.
+    #[serde(skip)]
+    pub(crate) asks_for_funding: bool,
     pub(crate) seed: B256,
     /// The firm's, before any renewal.
     pub(crate) secret: Secret,

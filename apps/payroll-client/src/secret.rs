@@ -8,7 +8,7 @@ use alloy_primitives::{Address, B128, B256, Bytes, keccak256};
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305, aead::Aead};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use ts_rs::TS;
-use veilpay_payroll_rules::Cents;
+use veilpay_payroll_rules::{Cents, Raise, sheet::NewTerms};
 
 use crate::Error;
 
@@ -24,6 +24,32 @@ pub struct Names {
     pub firm: String,
     /// The worker's name. It is empty in the firm's own profile.
     pub worker: String,
+    /// The worker's staff number.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub number: String,
+    /// A salary that waits for its date.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub raise: Option<Raise>,
+    /// The last that was set. Its key is as long as the other's, so a raise that could wait can be set.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dated: Option<Raise>,
+}
+
+impl Names {
+    pub(crate) fn of_firm(firm: String) -> Self {
+        Self { firm, ..Self::default() }
+    }
+
+    /// A worker's profile, once it has these terms.
+    pub(crate) fn after(self, firm: String, new: &NewTerms) -> Self {
+        Self {
+            firm,
+            worker: new.name.clone().unwrap_or(self.worker),
+            number: new.number.clone().unwrap_or(self.number),
+            raise: new.raise.or(self.raise.filter(|_| !new.ends_raise)),
+            dated: new.dated.or(self.dated),
+        }
+    }
 }
 
 /// By how much a text is too long to be sealed.

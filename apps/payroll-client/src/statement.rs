@@ -3,6 +3,7 @@
 use std::ops::{Add, Sub};
 
 use alloy_primitives::Address;
+use jiff::civil::Date;
 use serde::Serialize;
 use ts_rs::TS;
 use veilpay_payroll_rules::{Cents, Hex, Micros};
@@ -129,6 +130,9 @@ pub struct Payslip {
     pub names: Names,
     /// What it was for.
     pub period: PayPeriod,
+    /// The day on which it counts as paid, if the employer gave one.
+    #[ts(as = "Option<String>")]
+    pub pay_date: Option<Date>,
     /// The tax year.
     pub year: u16,
     /// The firm has not funded it yet, and may still reverse it.
@@ -156,6 +160,9 @@ pub struct Payslip {
 pub struct Totals {
     /// What it was for.
     pub period: PayPeriod,
+    /// The day on which it counts as paid, if the employer gave one.
+    #[ts(as = "Option<String>")]
+    pub pay_date: Option<Date>,
     /// The payments that these figures cover.
     pub payments: u32,
     /// The run has changed since these figures were read, or an auditor's copy was made.
@@ -177,12 +184,16 @@ pub struct RegisterLine {
     #[ts(as = "Hex")]
     pub worker: Address,
     pub name: String,
+    /// Its staff number, or nothing.
+    pub number: String,
     pub run: u32,
     /// With the run, it makes a [`PaymentId`](crate::PaymentId).
     pub index: u16,
     /// What the pay file said.
     pub amounts: Amounts,
     pub lines: Lines,
+    /// The operators rejected its batch's proof, and took those amounts for zero. It can only be reversed.
+    pub is_lost: bool,
 }
 
 /// One worker's year before any repayment.
@@ -192,6 +203,8 @@ pub struct YearLine {
     #[ts(as = "Hex")]
     pub worker: Address,
     pub name: String,
+    /// Its staff number, or nothing.
+    pub number: String,
     pub lines: Lines,
     pub lacks: Option<Lack>,
 }

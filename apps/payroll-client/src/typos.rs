@@ -3,7 +3,7 @@
 use alloy_primitives::Address;
 use veilpay_payroll_rules::means;
 
-use crate::{Error, Firm, Host, abi::Contract};
+use crate::{Error, Firm, Host};
 
 impl<H: Host> Firm<H> {
     /// The address that this firm hired when it meant `key`, if it made that mistake.
@@ -14,8 +14,7 @@ impl<H: Host> Firm<H> {
     /// The present owners of the workers that name `key` as their spare, also mistyped.
     pub async fn spare_for(&self, key: Address) -> Result<Vec<Address>, Error> {
         let members = self.members().await?;
-        let workers =
-            self.view_each(members.iter().map(|it| Contract::workerOfCall { account: it.account })).await?;
+        let workers = self.workers(&Vec::from_iter(members.iter().map(|it| it.account))).await?;
         Ok(workers.iter().filter(|it| means(it.worker.recovery, key)).map(|it| it.worker.owner).collect())
     }
 }

@@ -16,11 +16,12 @@ use crate::{
     bindings,
     cover::Claim,
     firm::{TRIES_UNDER_CHANGE, events},
+    grants::Cell,
     job::amount,
 };
 
 /// As in `Sums.sol` and `Collecting.sol`.
-const MOST_UNSUMMED: u16 = 32;
+pub(crate) const MOST_UNSUMMED: u16 = 32;
 const SUMMED_PER_CALL: u16 = 48;
 
 /// One worker of a firm. If the host sends from another account than the worker's, the worker needs no gas.
@@ -54,13 +55,12 @@ impl<H: Host> Worker<H> {
                 return Err(Error::Unreadable(account));
             }
             self.sum_up().await?;
-            let sums = firm.view(Contract::sumsOfCall { account, year: 0 }).await?;
-            firm.send_as(reader, Contract::showUncollectedCall { account, sums }).await?;
+            firm.send_as(reader, Contract::showUncollectedCall { account }).await?;
         }
         Err(Error::KeepsChanging)
     }
 
-    /// One of the worker's balances, if `reader` was granted it alone, or on a payslip that the ledger still has.
+    /// One of the worker's balances, if `reader` was granted it alone, or with a payslip that the ledger still has.
     async fn balance(&self, reader: Address, handle: B256) -> Result<Option<i128>, Error> {
         let firm = &self.firm;
         if handle.is_zero() {
@@ -68,8 +68,12 @@ impl<H: Host> Worker<H> {
         }
         // The token may have granted it first, as the amount of a first collection.
         let granted = [abi::network::appThatGrantedCall { reader, list: vec![handle] }];
-        if !firm.view_at(firm.host.network().executor, &granted).await?[0].is_zero() {
+        if !firm.view_executor(&granted).await?[0].is_zero() {
             return Ok(Some(firm.open_list(reader, &[handle]).await?[0]));
+        }
+        if Cell::of(handle).is_some() {
+            let is_granted = firm.has_granted(reader, &[handle]).await?;
+            return Ok(if is_granted { Some(firm.open_list(reader, &[handle]).await?[0]) } else { None });
         }
         let shows_it = |posting: &Posting| posting.sums()[0] == handle;
         let postings = match firm.postings(self.account, 0, |found| found.iter().any(shows_it)).await {
@@ -100,7 +104,7 @@ impl<H: Host> Worker<H> {
         }
     }
 
-    /// Moves all of that into the token, where it can be spent. Gives what this call moved.
+    /// Moves all of that into the token, where it can be spent at once. Gives what this call moved.
     pub async fn collect(&self) -> Result<Micros, Error> {
         let (firm, account) = (&self.firm, self.account);
         self.sum_up().await?;
@@ -108,14 +112,13 @@ impl<H: Host> Worker<H> {
         if it.funded == it.collected {
             return Ok(Micros(0));
         }
-        let sums = firm.view(Contract::sumsOfCall { account, year: 0 }).await?;
         let is_collected = async || {
             firm.view(Contract::uncollectedOfCall { account })
                 .await
                 .is_ok_and(|now| now.collected == it.funded)
         };
         let abi::Worker { owner: to, reader, .. } = self.record().await?;
-        let logs = match firm.send_as(to, Contract::collectCall { account, to, sums }).await {
+        let logs = match firm.send_as(to, Contract::collectCall { account, to }).await {
             // Another process of the worker's came first at the relayer.
             Err(Error::Host(HostError::Unknown(_))) if is_collected().await => Vec::new(),
             sent => sent?,
@@ -126,25 +129,14 @@ impl<H: Host> Worker<H> {
         Ok(Micros(firm.open_list(reader, &[moved.amount]).await?[0]))
     }
 
-    /// The code of 0.2.0 let an employer leave more payments unsummed than a call can replay.
     async fn sum_up(&self) -> Result<(), Error> {
-        let (firm, account) = (&self.firm, self.account);
-        let unsummed = firm.view(Contract::unsummedOfCall { account }).await?;
-        if unsummed <= MOST_UNSUMMED {
-            return Ok(());
-        }
-        let (latest, calls) = match self.postings(1).await {
-            Err(Error::Host(HostError::Pruned)) => (Vec::new(), unsummed.div_ceil(SUMMED_PER_CALL)),
-            last => (last?.iter().flat_map(Posting::sums).copied().collect(), 1),
-        };
-        for _ in 0..calls {
-            firm.send_as(
-                self.record().await?.reader,
-                Contract::sumUpCall { account, latest: latest.clone() },
-            )
-            .await?;
-        }
-        Ok(())
+        let record = self.firm.workers(&[self.account]).await?.remove(0);
+        self.firm.sum_up(self.account, record.unsummed, record.worker.reader).await
+    }
+
+    /// The block of its latest payment or reversal, or 0.
+    pub async fn posted_at(&self) -> Result<u64, Error> {
+        Ok(self.firm.latest(self.account, 1, &[]).await?.0.as_of)
     }
 
     /// The limit less what was drawn. It is negative if the limit was lowered under a debt.
@@ -172,7 +164,7 @@ impl<H: Host> Worker<H> {
             _ => return Ok(false),
         }
         for _ in 0..TRIES_UNDER_CHANGE {
-            let (terms, paid_at) = (firm.summary().await?.termsVersion, self.record().await?.paidAt);
+            let (terms, paid_at) = (firm.summary().await?.termsVersion, self.posted_at().await?);
             match self.draw(&worker, cents, key).await {
                 // Anyone may settle a request, and another process may have made the same one.
                 Err(Error::Refused(_) | Error::OverLimit { .. }) if done_at().await? != 0 => {
@@ -186,7 +178,7 @@ impl<H: Host> Worker<H> {
                     | Refusal::StaleHeadroom(_),
                 )) if firm.summary().await?.termsVersion != terms => {}
                 // A pay has changed the headroom, which voids the request.
-                Err(Error::Refused(Refusal::StaleHeadroom(_))) if self.record().await?.paidAt != paid_at => {}
+                Err(Error::Refused(Refusal::StaleHeadroom(_))) if self.posted_at().await? != paid_at => {}
                 drawn => return drawn,
             }
         }
@@ -283,6 +275,23 @@ impl<H: Host> Worker<H> {
         let (pay, net_rate) = ((salary, cents[&salary]), firm.summary().await?.rates.net());
         let claims = limits.map(|it| Claim { account, pay, limit: (it, cents[&it]), net_rate, net: None });
         Ok((worker, claims.collect()))
+    }
+}
+
+impl<H: Host> Firm<H> {
+    /// The code of 0.2.0 let an employer leave more of a worker's payments `unsummed` than a call can replay.
+    pub(crate) async fn sum_up(&self, account: Address, unsummed: u16, signer: Address) -> Result<(), Error> {
+        if unsummed <= MOST_UNSUMMED {
+            return Ok(());
+        }
+        let (latest, calls) = match self.postings(account, 0, |found| !found.is_empty()).await {
+            Err(Error::Host(HostError::Pruned)) => (Vec::new(), unsummed.div_ceil(SUMMED_PER_CALL)),
+            last => (last?.first().map(|it| it.sums().to_vec()).unwrap_or_default(), 1),
+        };
+        for _ in 0..calls {
+            self.send_as(signer, Contract::sumUpCall { account, latest: latest.clone() }).await?;
+        }
+        Ok(())
     }
 }
 

@@ -1,7 +1,7 @@
 //! The days that a cell or a title names, however it writes them.
 //!
-//! Nothing is paid by these. They only show that a file is for another period, so a text that can be read in two ways
-//! contradicts a period only if both readings do.
+//! Most only show that a file is for another period, so a text that can be read in two ways contradicts a period only if
+//! both readings do. Anything that goes by a date takes a [`Day`], which is never guessed.
 
 use jiff::civil::Date;
 
@@ -37,6 +37,55 @@ const MAX_CELL_BYTES: usize = 60;
 enum Reading {
     MonthFirst,
     DayFirst,
+}
+
+/// A cell that names one day, with its year.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Day {
+    text: Box<str>,
+    /// With the month first, and with the day first. At least one exists.
+    readings: [Option<Date>; 2],
+}
+
+impl Day {
+    pub fn read(cell: &str) -> Option<Self> {
+        let readings = [Reading::MonthFirst, Reading::DayFirst].map(|reading| {
+            let [one, other] = [2000, 2010].map(|year| of_cell(cell, reading, jiff::civil::date(year, 1, 1)));
+            one.filter(|it| it.first == it.last && one == other).map(|it| it.first)
+        });
+        (names_days(cell) && readings != [None; 2]).then(|| Self { text: cell.into(), readings })
+    }
+
+    /// One `4/30/2027` shows how all the days of its file are written.
+    pub fn settle(days: Vec<&mut Self>) {
+        let fits = [0, 1].map(|reading| days.iter().all(|it| it.readings[reading].is_some()));
+        if fits[0] != fits[1] {
+            days.into_iter().for_each(|it| it.readings[usize::from(fits[0])] = None);
+        }
+    }
+
+    /// With just the reading that fits, if only one does.
+    pub fn preferring(mut self, fits: impl Fn(Date) -> bool) -> Self {
+        let fitting = self.readings.map(|it| it.filter(|&it| fits(it)));
+        if fitting != [None; 2] {
+            self.readings = fitting;
+        }
+        self
+    }
+
+    pub fn known(&self) -> Result<Date, String> {
+        match self.readings {
+            [Some(one), Some(other)] if one != other => {
+                Err(format!("{:?} may be {one} or {other}. Write it as one of those", self.text))
+            }
+            [one, other] => Ok(one.or(other).expect("it has a reading")),
+        }
+    }
+
+    /// However it is read.
+    pub fn is_before(&self, other: Date) -> bool {
+        self.readings.iter().flatten().all(|&it| it < other)
+    }
 }
 
 /// Whether a cell names a day or a period, and says nothing else.

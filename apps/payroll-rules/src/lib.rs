@@ -12,6 +12,7 @@ mod money;
 mod period;
 mod review;
 pub mod sheet;
+mod staff;
 mod typos;
 mod waiting;
 mod withholding;
@@ -21,10 +22,12 @@ pub use history::{ChosenPeriod, EarlierPeriod, choose_period, rivals};
 pub use money::{AMOUNT_LIMBS, AmountError, Cents, Micros, Rate};
 pub use period::{Period, PeriodError, PeriodName};
 pub use review::{
-    Employee, Finding, HireFacts, Line, Member, Names, PayFacts, Review, Severity, Summary, Verdict,
-    is_contract, is_unusual_raise, review_dismissals, review_hire, review_pay, review_terms, review_unopened,
-    second_wallets,
+    Employee, Finding, HireFacts, Hired, Line, Member, Names, PayFacts, Review, Roster, RosterFacts,
+    RosterOptions, Severity, Summary, Verdict, changes_since, is_contract, is_unusual_raise, later_salaries,
+    lost_raises, new_numbers, paid_elsewhere, plan_roster, raises_in, review_dismissals, review_hire,
+    review_pay, review_terms, review_unopened, second_wallets, wrong_numbers,
 };
+pub use staff::{Raise, Staff, StaffMember};
 pub use typos::means;
 pub use waiting::WaitingTax;
 pub use withholding::{OldRun, retirement_by_runs, retirement_of};

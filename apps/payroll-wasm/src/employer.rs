@@ -5,11 +5,11 @@ use serde::{Deserialize, Serialize};
 use serde_json::from_str;
 use ts_rs::TS;
 use veilpay_payroll_client::{
-    Backing, Cancellation, Check, Cost, Due, Employer, Error, Examined, Firm, Founding, Funds, Host, Order,
-    PayPeriod, Percents, ProposalFile, ProposalStatus, RegisterLine, StaffMember, Submitted, Totals, Waiting,
-    YearLine,
+    Backing, Cancellation, Check, Cost, Due, Employer, Error, Examined, Firm, Founding, Funds, History, Host,
+    Order, PayPeriod, Percents, ProposalFile, ProposalStatus, RegisterLine, StaffMember, Submitted, Totals,
+    Waiting, YearLine,
 };
-use veilpay_payroll_rules::{Cents, Hex, Micros};
+use veilpay_payroll_rules::{Cents, Hex, Micros, Raise};
 use wasm_bindgen::prelude::*;
 
 use crate::{Json, host::Page, json};
@@ -28,6 +28,8 @@ pub(crate) enum Request {
     Register(PayPeriod),
     Reversed(PayPeriod),
     Years(u16),
+    /// For days as a person writes them, such as `2027-Q1`.
+    History(String),
     Outsiders(()),
     Cost(Due),
     Release(Due),
@@ -63,6 +65,8 @@ pub(crate) enum Request {
     Consent(#[ts(as = "Hex")] Address, #[ts(as = "Option<Hex>")] Option<Address>, #[ts(as = "Hex")] Address),
 }
 
+type SalaryAndLimit = (Cents, Option<Cents>);
+
 /// Each has the name of its request.
 #[derive(Serialize, TS)]
 #[serde(rename_all = "snake_case")]
@@ -70,8 +74,8 @@ pub(crate) enum Request {
 pub(crate) enum Answer {
     Name(String),
     Staff(Vec<StaffMember>),
-    /// Each with its salary and limit.
-    PresentStaff(Vec<(StaffMember, (Cents, Option<Cents>))>),
+    /// Each with its salary and limit, and the raise that waits.
+    PresentStaff(Vec<(StaffMember, SalaryAndLimit, Option<Raise>)>),
     Terms(Vec<(Cents, Option<Cents>)>),
     Debt(Option<Micros>),
     Treasury(Funds),
@@ -79,6 +83,7 @@ pub(crate) enum Answer {
     Register(Vec<RegisterLine>),
     Reversed(Vec<RegisterLine>),
     Years(Vec<YearLine>),
+    History(Box<History>),
     Outsiders(#[ts(as = "Vec<Hex>")] Vec<Address>),
     Cost(Cost),
     Release(()),
@@ -126,7 +131,11 @@ pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
         Request::Name(()) => Answer::Name(employer.name().await?),
         Request::Staff(()) => Answer::Staff(employer.staff().await?),
         Request::PresentStaff(()) => {
-            Answer::PresentStaff(employer.staff_with_terms(|it| it.is_employed).await?)
+            let staff = employer.staff_with_terms(|it| it.is_employed).await?.into_iter();
+            Answer::PresentStaff(Vec::from_iter(staff.map(|(it, terms)| {
+                let raise = it.next_salary(terms.0);
+                (it, terms, raise)
+            })))
         }
         Request::Terms(workers) => Answer::Terms(employer.terms(&workers).await?),
         Request::Debt(worker) => Answer::Debt(employer.debt(worker).await?),
@@ -135,6 +144,12 @@ pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
         Request::Register(period) => Answer::Register(employer.register(&period).await?),
         Request::Reversed(period) => Answer::Reversed(employer.reversed_payments(&period).await?),
         Request::Years(year) => Answer::Years(employer.years(year, &Default::default()).await?),
+        Request::History(days) => {
+            let days = days.parse().map_err(|_| {
+                JsError::new("write the days like 2027-Q1, 2027-01 or 2027-01-01..2027-06-30, up to a year")
+            })?;
+            Answer::History(employer.history(days).await?.into())
+        }
         Request::Outsiders(()) => Answer::Outsiders(employer.outsiders().await?),
         Request::Cost(seen) => Answer::Cost(employer.cost_of(&seen).await?),
         Request::Release(seen) => employer.release(&seen).await.map(Answer::Release)?,

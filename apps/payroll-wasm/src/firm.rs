@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::from_str;
 use ts_rs::TS;
 use veilpay_payroll_client::{
-    Due, Employer, Error, Firm, Host, HostError, PayPeriod, Taxes, Totals, Unpaid, abi::Contract,
+    Due, Employer, Error, Firm, Host, HostError, PayPeriod, SpareOf, Taxes, Totals, Unpaid, abi::Contract,
 };
 use veilpay_payroll_rules::{Hex, Micros, Rate, WaitingTax};
 use wasm_bindgen::prelude::*;
@@ -28,6 +28,10 @@ pub(crate) enum Request {
     Spares(()),
     /// Those that the other officer has yet to agree to.
     WaitingSpares(()),
+    /// What to tell an officer whose spare is from before a restore of the ledger.
+    OfficersRevival(#[ts(as = "Hex")] Address),
+    /// The same for the worker that was hired as this address.
+    WorkersRevival(#[ts(as = "Hex")] Address),
     Unpaid(PayPeriod),
     /// The keys of the worker that an address was hired as, or has recovered, if any.
     Keys(#[ts(as = "Hex")] Address),
@@ -57,6 +61,8 @@ pub(crate) enum Answer {
     WaitingTaxes(Vec<WaitingTax>),
     Spares(#[ts(as = "(Option<Hex>, Option<Hex>)")] [Option<Address>; 2]),
     WaitingSpares(#[ts(as = "(Option<Hex>, Option<Hex>)")] [Option<Address>; 2]),
+    OfficersRevival(Option<String>),
+    WorkersRevival(Option<String>),
     Unpaid(Unpaid),
     Keys(Option<Keys>),
     Mistyped(#[ts(as = "Option<Hex>")] Option<Address>),
@@ -159,6 +165,12 @@ pub async fn as_anyone(page: Page, firm: String, request: String) -> Json {
         Request::WaitingTaxes(()) => Answer::WaitingTaxes(firm.waiting_taxes().await?),
         Request::WaitingSpares(()) => Answer::WaitingSpares(Employer::new(firm).waiting_spares().await?),
         Request::Spares(()) => Answer::Spares(Employer::new(firm).spares().await?),
+        Request::OfficersRevival(officer) => {
+            Answer::OfficersRevival(firm.revival(SpareOf::Officer(officer)).await?.map(|it| it.to_string()))
+        }
+        Request::WorkersRevival(account) => {
+            Answer::WorkersRevival(firm.revival(SpareOf::Worker(account)).await?.map(|it| it.to_string()))
+        }
         Request::Unpaid(period) => Answer::Unpaid(firm.staff_without(&period).await?),
         Request::Keys(address) => match firm.account_of(address).await {
             Err(Error::NotAWorker(_)) => Answer::Keys(None),

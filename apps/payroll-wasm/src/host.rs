@@ -5,7 +5,7 @@ use std::cell::Cell;
 use alloy_primitives::{Address, B256, Bytes, Log};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use veilpay_payroll_client::{
-    Host, HostError, Message, Network, Opened, Opening, Plaintext, Progress, TxLog, check_version,
+    Host, HostError, Message, Network, Opened, Opening, Plaintext, Plaintexts, Progress, TxLog, check_version,
 };
 use wasm_bindgen::prelude::*;
 
@@ -177,6 +177,11 @@ impl Host for Page {
         let values: Vec<_> =
             values.iter().map(|it| (Decimal(it.value), it.limbs, it.sender, it.seed)).collect();
         self.later("encrypt", (app, values)).await
+    }
+
+    async fn encrypt_batch(&self, app: Address, batch: Plaintexts) -> Result<Bytes, HostError> {
+        let values = Vec::from_iter(batch.values.iter().map(|&(value, limbs)| (Decimal(value), limbs)));
+        self.later("encryptBatch", (app, values, batch.sender, batch.seed)).await
     }
 
     async fn open(&self, reader: Address, handles: &[B256], how: Opening) -> Result<Vec<Opened>, HostError> {

@@ -119,7 +119,7 @@ pub async fn as_worker(page: Page, firm: String, request: String, hired_as: Opti
     };
     json(match request {
         Request::Record(()) => {
-            let it = worker.record().await?;
+            let (it, paid_at) = futures::try_join!(worker.record(), worker.posted_at())?;
             Answer::Record(Some(WorkerRecord {
                 account: worker.account(),
                 owner: it.owner,
@@ -131,12 +131,12 @@ pub async fn as_worker(page: Page, firm: String, request: String, hired_as: Opti
                 has_repaid: !it.repaidIn.is_zero(),
                 share_owed: it.shareOwed,
                 credit_version: it.creditVersion.to::<u64>(),
-                paid_at: it.paidAt.to(),
+                paid_at,
             }))
         }
         Request::Postings(count) => {
             let postings = worker.postings(count).await?;
-            let runs = try_join_all(postings.iter().map(|it| firm.run(it.run))).await?;
+            let runs = try_join_all(postings.iter().map(|it| firm.run_of(it))).await?;
             Answer::Postings(Vec::from_iter(postings.iter().zip(runs).map(|(it, run)| Posting {
                 run: it.run,
                 block: it.block(),

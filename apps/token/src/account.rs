@@ -11,7 +11,8 @@ use veilpay_protocol::{Handle, Identity};
 
 use self::attempt::Attempt;
 use crate::abi::Token::{
-    claimCall, feeOfCall, formerUserOfCall, movementOfCall, readerOfCall, showCreditsCall,
+    claimCall, confidentialBalanceOfCall, feeOfCall, formerUserOfCall, movementOfCall, readerOfCall,
+    showBalanceCall, showCreditsCall,
 };
 use crate::references::Keys;
 use crate::{Balance, Error, Reference, Relayer, Token, relayed};
@@ -73,7 +74,8 @@ impl Account {
         Self { owner, ..self }
     }
 
-    /// It needs no gas, unless a wallet has credits from before it named this reader.
+    /// It needs no gas, unless a wallet has credits from before it named this reader, or the ledger has pruned
+    /// the log of its last collect.
     pub async fn balance(&self) -> Result<Balance, Error> {
         self.show_credits().await?;
         self.token.balance_of(self.owner, &self.key).await
@@ -169,8 +171,13 @@ impl Account {
         Ok(Some(self.token.read(&call, block).await?).filter(|it| !it.is_zero()))
     }
 
-    /// Has a wallet's reader granted the credits that came before it was named.
+    /// Has a wallet's reader granted the credits that came before it was named, and any key a balance whose grant is pruned.
     async fn show_credits(&self) -> Result<(), Error> {
+        let account = self.owner;
+        let balance = Handle(self.token.read(&confidentialBalanceOfCall { account }, Tag::Finalized).await?);
+        if self.token.is_grant_pruned(self.key.address(), balance).await? {
+            self.transact(self.own(data(showBalanceCall { account })).await?).await?;
+        }
         while self.owner != self.key.address() {
             let credits = self.token.holdings(self.owner, Tag::Finalized).await?.credits;
             let Some(first) = self.first_unread(&credits).await? else { break };

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use alloy_primitives::{Address, U256};
 use futures::{StreamExt, TryStreamExt, stream};
-use veilpay_chain::Tag;
+use veilpay_chain::{RpcError, Tables, Tag};
 use veilpay_protocol::{Handle, Identity};
 
 use crate::abi::Token::{applyPendingCall, confidentialBalanceOfCall, creditsOfCall};
@@ -61,13 +61,23 @@ impl Token {
         reader: Address,
         handles: &[Handle],
     ) -> Result<Option<usize>, Error> {
-        let (rpc, executor) = (self.client.rpc(), self.client.network().contracts.executor);
+        let rpc = self.client.rpc();
+        let executor = rpc.newest(&self.client.network().contracts, Tag::Finalized).await?.executor;
         let can_read = async |handle: Handle| {
             rpc.call(executor, &canReadCall { handle: handle.0, account: reader }, Tag::Finalized).await
         };
         let reads = Vec::from_iter(handles.iter().copied().map(can_read));
         let found: Vec<_> = stream::iter(reads).buffered(HANDLES_PER_READ).try_collect().await?;
         Ok(found.iter().position(|it| !it))
+    }
+
+    /// Whether only a table's rule grants `reader` this value, and the ledger has pruned the log that shows it.
+    pub(crate) async fn is_grant_pruned(&self, reader: Address, handle: Handle) -> Result<bool, Error> {
+        let Some(table) = handle.table() else { return Ok(false) };
+        match Tables::new(self.client.rpc().clone(), self.client.network(), 0).get(table).await {
+            Err(RpcError::Missing) => Ok(self.first_unread(reader, &[handle]).await?.is_some()),
+            found => Ok(found.map(|_| false)?),
+        }
     }
 
     /// The value of each. The token grants them one by one.

@@ -31,6 +31,11 @@ pub enum Error {
          with `veilpay network deploy-code` and `veilpay committee release`. Until then, use the earlier program"
     )]
     NeedsRelease,
+    #[error(
+        "this network's release is not complete: too few of its operators run this release's program. Try again \
+         once they do"
+    )]
+    NeedsOperators,
     #[error("this account has no gas, and the relayer cannot be reached")]
     NoRelayer,
     #[error("the outcome is unknown ({0}); do the same again, with the same reference")]

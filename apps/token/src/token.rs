@@ -11,7 +11,7 @@ use veilpay_client::{App, AppCode, Client, Opened};
 use veilpay_protocol::{Contracts, Handle, Identity, code_name};
 
 use crate::Error;
-use crate::abi::TestDollar::balanceOfCall;
+use crate::abi::TestDollar::{balanceOfCall, decimalsCall};
 use crate::abi::Token::{UnfitAsset, assetCall, codeVersionCall};
 
 /// Its name in `Releases`.
@@ -57,9 +57,14 @@ impl Token {
     /// Doing that again gives the same one. The creator gains no power.
     pub async fn create(client: &Client, creator: &Sender, asset: Address) -> Result<Self, Error> {
         let (address, tx) = creation(&client.network().contracts, creator.address(), asset);
+        // A contract without `decimals` gives a reason of its own, or none.
+        let has_no_decimals = async || {
+            matches!(client.rpc().call(asset, &decimalsCall, Tag::Latest).await, Err(RpcError::Reverted(_)))
+        };
         match creator.send(tx).await {
-            // A contract without `decimals` gives no reason.
-            Err(SendError::Reverted(revert)) if revert.is::<UnfitAsset>() || revert.data.is_empty() => {
+            Err(SendError::Reverted(it))
+                if it.is::<UnfitAsset>() || it.data.is_empty() || has_no_decimals().await =>
+            {
                 return Err(Error::UnfitAsset(asset));
             }
             sent => sent?.finalized().await?,
@@ -128,7 +133,12 @@ impl Token {
     /// Fails while the network runs an earlier release's code, which is only read.
     pub(crate) async fn check_version(&self) -> Result<(), Error> {
         let version = self.read_if_released(&codeVersionCall, Tag::Finalized).await?;
-        if version >= Some(U256::from(CODE_VERSION)) { Ok(()) } else { Err(Error::NeedsRelease) }
+        if version < Some(U256::from(CODE_VERSION)) {
+            return Err(Error::NeedsRelease);
+        }
+        let contracts = &self.client.network().contracts;
+        let newest = self.client.rpc().newest(contracts, Tag::Finalized).await?;
+        if contracts.second.is_none_or(|it| it == newest) { Ok(()) } else { Err(Error::NeedsOperators) }
     }
 
     /// The token grants each value by itself.

@@ -24,6 +24,15 @@ token: Hex,
 payees: Array<Hex>, };
 
 /**
+ * A run, less what was reversed.
+ */
+export type BookedRun = {
+/**
+ * The employer's own, or else the contract's.
+ */
+number: number, period: PayPeriod, has_pay_date: boolean, payments: number, is_due: boolean, amounts: Lines, };
+
+/**
  * What cancelling a proposal has brought about.
  */
 export type Cancellation = {
@@ -180,7 +189,11 @@ export type Effect = { worker: Hex,
 /**
  * As the firm has it. It is empty for a worker who has none.
  */
-name: string, amounts: Array<[string, Micros]>,
+name: string,
+/**
+ * Its staff number, likewise.
+ */
+number: string, amounts: Array<[string, Micros]>,
 /**
  * They are the employer's.
  */
@@ -189,14 +202,19 @@ texts: Array<[string, string]>, };
 /**
  * Each has the name of its request.
  */
-export type EmployerAnswer = { "name": string } | { "staff": Array<StaffMember> } | { "present_staff": Array<[StaffMember, [Cents, Cents | null]]> } | { "terms": Array<[Cents, Cents | null]> } | { "debt": Micros | null } | { "treasury": Funds } | { "totals": Totals } | { "register": Array<RegisterLine> } | { "reversed": Array<RegisterLine> } | { "years": Array<YearLine> } | { "outsiders": Array<Hex> } | { "cost": Cost } | { "release": null } | { "show_withdrawal": null } | { "call_off": null } | { "status": ProposalStatus } | { "cancel": Cancellation } | { "deposit_reference": [string, Array<Hex>] } | { "take_deposits": boolean } | { "name_spare": Hex | null } | { "agree_to_spare": null } | { "take_over": null } | { "revoke": boolean } | { "apply": Applied } | { "describe": Described } | { "countersign": ProposalFile } | { "finish": Applied } | { "consent": Hex };
+export type EmployerAnswer = { "name": string } | { "staff": Array<StaffMember> } | { "present_staff": Array<[StaffMember, [Cents, Cents | null], Raise | null]> } | { "terms": Array<[Cents, Cents | null]> } | { "debt": Micros | null } | { "treasury": Funds } | { "totals": Totals } | { "register": Array<RegisterLine> } | { "reversed": Array<RegisterLine> } | { "years": Array<YearLine> } | { "history": History } | { "outsiders": Array<Hex> } | { "cost": Cost } | { "release": null } | { "show_withdrawal": null } | { "call_off": null } | { "status": ProposalStatus } | { "cancel": Cancellation } | { "deposit_reference": [string, Array<Hex>] } | { "take_deposits": boolean } | { "name_spare": Hex | null } | { "agree_to_spare": null } | { "take_over": null } | { "revoke": boolean } | { "apply": Applied } | { "describe": Described } | { "countersign": ProposalFile } | { "finish": Applied } | { "consent": Hex };
 
-export type EmployerRequest = { "name": null } | { "staff": null } | { "present_staff": null } | { "terms": Array<Hex> } | { "debt": Hex } | { "treasury": null } | { "totals": number } | { "register": PayPeriod } | { "reversed": PayPeriod } | { "years": number } | { "outsiders": null } | { "cost": Due } | { "release": Due } | { "show_withdrawal": null } | { "call_off": Waiting } | { "status": ProposalFile } | { "cancel": ProposalFile } | { "deposit_reference": [Cents, string] } | { "take_deposits": null } | { "name_spare": { spare: Hex | null, tokens_follow: boolean, } } | { "agree_to_spare": Hex } | { "take_over": { reader: Hex, } } | { "revoke": Hex } | { "apply": [Order, number | null, Array<Check>] } | { "describe": [string, Hex | null] } | { "countersign": [ProposalFile, Hex] } | { "finish": ProposalFile } | { "consent": [Hex, Hex | null, Hex] };
+export type EmployerRequest = { "name": null } | { "staff": null } | { "present_staff": null } | { "terms": Array<Hex> } | { "debt": Hex } | { "treasury": null } | { "totals": number } | { "register": PayPeriod } | { "reversed": PayPeriod } | { "years": number } | { "history": string } | { "outsiders": null } | { "cost": Due } | { "release": Due } | { "show_withdrawal": null } | { "call_off": Waiting } | { "status": ProposalFile } | { "cancel": ProposalFile } | { "deposit_reference": [Cents, string] } | { "take_deposits": null } | { "name_spare": { spare: Hex | null, tokens_follow: boolean, } } | { "agree_to_spare": Hex } | { "take_over": { reader: Hex, } } | { "revoke": Hex } | { "apply": [Order, number | null, Array<Check>] } | { "describe": [string, Hex | null] } | { "countersign": [ProposalFile, Hex] } | { "finish": ProposalFile } | { "consent": [Hex, Hex | null, Hex] };
+
+/**
+ * What an entry is of.
+ */
+export type EntryKind = "run" | "deposit" | "withdrawal" | "debt" | "correction";
 
 /**
  * What a column may hold.
  */
-export type Field = "address" | "name" | "first_name" | "last_name" | "salary" | "limit" | "bonus" | "note" | "hours" | "rate" | "gross" | "net" | "federal" | "state" | "social" | "medicare" | "retirement" | "garnishment" | "deductions" | "reimbursement";
+export type Field = "address" | "name" | "first_name" | "last_name" | "salary" | "limit" | "bonus" | "note" | "hours" | "rate" | "gross" | "net" | "federal" | "state" | "social" | "medicare" | "retirement" | "garnishment" | "deductions" | "reimbursement" | "staff_number" | "status" | "effective_date" | "last_day";
 
 export type Finding = { severity: Severity, message: string, details: Array<string>, };
 
@@ -223,6 +241,61 @@ export type Headroom = { dollars: Micros, version: number, };
  * What addresses, hashes and bytes are in the pages' types.
  */
 export type Hex = `0x${string}`;
+
+/**
+ * What happened on some days.
+ */
+export type History = {
+/**
+ * Those days.
+ */
+days: Period,
+/**
+ * By date.
+ */
+entries: Array<HistoryEntry>,
+/**
+ * Of all entries.
+ */
+sums: HistorySums,
+/**
+ * The same for each calendar quarter that has any, such as `2027-Q1`.
+ */
+quarters: { [key in string]: HistorySums },
+/**
+ * What a reader of these figures must know.
+ */
+notes: Array<string>, };
+
+/**
+ * One change of the treasury.
+ */
+export type HistoryEntry = {
+/**
+ * A run's [own](Run::date), or else the day in UTC.
+ */
+date: string, kind: EntryKind, words: string,
+/**
+ * What it adds to the treasury.
+ */
+change: Micros,
+/**
+ * Who got a withdrawal, or owed a debt.
+ */
+party: Hex | null, run: BookedRun | null,
+/**
+ * Its debits add up to its credits.
+ */
+journal: Array<JournalLine>, };
+
+/**
+ * What some entries add up to.
+ */
+export type HistorySums = { runs: number, payments: number, amounts: Lines, deposited: Micros, withdrawn: Micros,
+/**
+ * Of the treasury.
+ */
+change: Micros, };
 
 /**
  * Who has said to ignore a column.
@@ -275,7 +348,7 @@ rows: Array<Row<Newcomer>>,
 /**
  * Dismissed workers may be among them.
  */
-takes_back: boolean, } } | { "set_terms": Array<Row<NewTerms>> } | { "dismiss": Array<Hex> } | { "pay": Payday } | { "reverse": {
+takes_back: boolean, } } | { "set_terms": Array<Row<NewTerms>> } | { "dismiss": Array<Hex> } | { "roster": Roster } | { "pay": Payday } | { "reverse": {
 /**
  * Who got it.
  */
@@ -332,6 +405,15 @@ reader: Hex,
  * Signatures of [`consent`](crate::Employer::consent), from those two whose keys the host lacks.
  */
 consents: { [key in Hex]: Hex }, } } | { "call": Hex };
+
+/**
+ * One of its two amounts is zero.
+ */
+export type JournalLine = {
+/**
+ * A colon parts an account from its sub-account.
+ */
+account: string, debit: Micros, credit: Micros, };
 
 export type Keys = { account: Hex, owner: Hex, reader: Hex, };
 
@@ -395,14 +477,42 @@ firm: string,
 /**
  * The worker's name. It is empty in the firm's own profile.
  */
-worker: string, };
+worker: string,
+/**
+ * The worker's staff number.
+ */
+number?: string,
+/**
+ * A salary that waits for its date.
+ */
+raise?: Raise | null,
+/**
+ * The last that was set. Its key is as long as the other's, so a raise that could wait can be set.
+ */
+dated?: Raise | null, };
 
 export type NewFirm = { name: string, reader: Hex, year: number, rates: Percents, backing?: Backing, } | { name: string, reader: Hex, predecessor: Hex, };
 
 /**
  * What is `None` stays as it is.
  */
-export type NewTerms = { salary: Cents | null, limit: Cents | null, name: string | null, };
+export type NewTerms = { salary: Cents | null, limit: Cents | null, name: string | null,
+/**
+ * Its staff number.
+ */
+number?: string | null,
+/**
+ * It replaces any that waits.
+ */
+raise?: Raise | null,
+/**
+ * From when `salary` counts, and what it replaces. It is kept for the review of an earlier period.
+ */
+dated?: Raise | null,
+/**
+ * The raise that waits does so no more.
+ */
+ends_raise?: boolean, };
 
 /**
  * Somebody to hire.
@@ -415,7 +525,19 @@ name: string,
 /**
  * The salary and the limit.
  */
-terms: Terms, };
+terms: Terms,
+/**
+ * Its staff number. If that is empty, one who comes back keeps its own.
+ */
+number?: string,
+/**
+ * One that waited at its earlier address.
+ */
+raise?: Raise | null,
+/**
+ * The last that was set there.
+ */
+dated?: Raise | null, };
 
 /**
  * A job, or one of its bare calls as a person gives it.
@@ -478,6 +600,10 @@ export type Payday = {
  */
 period: PayPeriod,
 /**
+ * The day on which it counts as paid. It must lie in the firm's tax year, whichever days the period has.
+ */
+pay_date?: string,
+/**
  * The employer's own number for it.
  */
 label: number,
@@ -515,6 +641,10 @@ names: Names,
  * What it was for.
  */
 period: PayPeriod,
+/**
+ * The day on which it counts as paid, if the employer gave one.
+ */
+pay_date: string | null,
 /**
  * The tax year.
  */
@@ -582,7 +712,11 @@ export type PeriodName = string;
 /**
  * A file with bad lines has only those.
  */
-export type Plan = { job: Job | null, review: Review | null, work: Work | null,
+export type Plan = { job: Job | null,
+/**
+ * The raises that a payday is the first to pay. They are set before it.
+ */
+raises: Job | null, review: Review | null, work: Work | null,
 /**
  * That of the terms from before the review.
  */
@@ -653,16 +787,29 @@ is_whole: boolean, words: string, };
 /**
  * Each has the name of its request.
  */
-export type PublicAnswer = { "summary": Summary } | { "runs": Array<Run> } | { "due": Due } | { "arrived": [Micros, number] } | { "waiting_taxes": Array<WaitingTax> } | { "spares": [Hex | null, Hex | null] } | { "waiting_spares": [Hex | null, Hex | null] } | { "unpaid": Unpaid } | { "keys": Keys | null } | { "mistyped": Hex | null } | { "spare_for": Array<Hex> } | { "granted": Array<[number, number]> } | { "audit": Totals } | { "taxes": Taxes } | { "since_grant": [number | null, boolean] } | { "early_year": string | null };
+export type PublicAnswer = { "summary": Summary } | { "runs": Array<Run> } | { "due": Due } | { "arrived": [Micros, number] } | { "waiting_taxes": Array<WaitingTax> } | { "spares": [Hex | null, Hex | null] } | { "waiting_spares": [Hex | null, Hex | null] } | { "officers_revival": string | null } | { "workers_revival": string | null } | { "unpaid": Unpaid } | { "keys": Keys | null } | { "mistyped": Hex | null } | { "spare_for": Array<Hex> } | { "granted": Array<[number, number]> } | { "audit": Totals } | { "taxes": Taxes } | { "since_grant": [number | null, boolean] } | { "early_year": string | null };
 
-export type PublicRequest = { "summary": null } | { "runs": null } | { "due": null } | { "arrived": Hex } | { "waiting_taxes": null } | { "spares": null } | { "waiting_spares": null } | { "unpaid": PayPeriod } | { "keys": Hex } | { "mistyped": Hex } | { "spare_for": Hex } | { "granted": null } | { "audit": number } | { "taxes": [Hex, number] } | { "since_grant": [Hex, number, number] } | { "early_year": number };
+export type PublicRequest = { "summary": null } | { "runs": null } | { "due": null } | { "arrived": Hex } | { "waiting_taxes": null } | { "spares": null } | { "waiting_spares": null } | { "officers_revival": Hex } | { "workers_revival": Hex } | { "unpaid": PayPeriod } | { "keys": Hex } | { "mistyped": Hex } | { "spare_for": Hex } | { "granted": null } | { "audit": number } | { "taxes": [Hex, number] } | { "since_grant": [Hex, number, number] } | { "early_year": number };
 
-export type Purpose = { "hire": { takes_back: boolean, } } | { "terms": null } | { "dismiss": null } | { "pay": { period: string, off_cycle: string, } };
+export type Purpose = { "hire": { takes_back: boolean, } } | { "terms": null } | { "dismiss": null } | { "roster": RosterOptions } | { "pay": { period: string, off_cycle: string, pay_date: string, } };
+
+/**
+ * A salary that counts from the first period which begins on or after a day. It may be a cut.
+ */
+export type Raise = { from: string, salary: Cents,
+/**
+ * The salary when it was entered.
+ */
+replaces: Cents, };
 
 /**
  * One worker's payment, as its employer sees it. It shows no advance.
  */
-export type RegisterLine = { worker: Hex, name: string, run: number,
+export type RegisterLine = { worker: Hex, name: string,
+/**
+ * Its staff number, or nothing.
+ */
+number: string, run: number,
 /**
  * With the run, it makes a [`PaymentId`](crate::PaymentId).
  */
@@ -670,7 +817,11 @@ index: number,
 /**
  * What the pay file said.
  */
-amounts: Amounts, lines: Lines, };
+amounts: Amounts, lines: Lines,
+/**
+ * The operators rejected its batch's proof, and took those amounts for zero. It can only be reversed.
+ */
+is_lost: boolean, };
 
 /**
  * The review of one file.
@@ -680,7 +831,7 @@ export type Review = { verdict: Verdict, summary: ReviewSummary, findings: Array
 /**
  * What would be sent. Workers who are already hired or paid do not count.
  */
-export type ReviewSummary = { "kind": "pay", period: ChosenPeriod | null, year: number, workers: number, salaries: Cents,
+export type ReviewSummary = { "kind": "pay", period: ChosenPeriod | null, pay_date?: string, year: number, workers: number, salaries: Cents,
 /**
  * Of itemised pay, only what its lines call a bonus.
  */
@@ -688,7 +839,29 @@ bonuses: Cents,
 /**
  * The rest of itemised pay, with its reimbursements.
  */
-itemised: Cents, total: Cents, treasury: Micros, } | { "kind": "unopened", period: ChosenPeriod | null, year: number, workers: number, bonuses: Cents, } | { "kind": "raises", workers: number, before: Cents, after: Cents, } | { "kind": "dismiss", workers: number, staff: number, } | { "kind": "hire", workers: number, salaries: Cents, limits: Cents, };
+itemised: Cents, total: Cents, treasury: Micros, } | { "kind": "unopened", period: ChosenPeriod | null, year: number, workers: number, bonuses: Cents, } | { "kind": "raises", workers: number, before: Cents, after: Cents, } | { "kind": "dismiss", workers: number, staff: number, } | { "kind": "hire", workers: number, salaries: Cents, limits: Cents, } | { "kind": "roster", workers: number, hires: number, changes: number, leavers: number, before: Cents, after: Cents, };
+
+/**
+ * Hires, new terms and dismissals, each of other workers.
+ */
+export type Roster = { hires: Array<Row<Newcomer>>,
+/**
+ * Dismissed workers may be among the hires.
+ */
+takes_back: boolean, changes: Array<Row<NewTerms>>, leavers: Array<Hex>, };
+
+/**
+ * What a clerk says about a roster.
+ */
+export type RosterOptions = {
+/**
+ * Former staff whom it lists as working here come back.
+ */
+takes_back: boolean,
+/**
+ * Staff whom it does not list are dismissed.
+ */
+dismisses_absent: boolean, };
 
 /**
  * One worker's line in a file.
@@ -717,7 +890,11 @@ export type Severity = "note" | "doubt" | "refusal";
 /**
  * Somebody who was ever hired.
  */
-export type StaffMember = { worker: Hex, name: string, is_employed: boolean,
+export type StaffMember = { worker: Hex, name: string,
+/**
+ * Its staff number, or nothing.
+ */
+number: string, is_employed: boolean,
 /**
  * It was dismissed with a debt that is not closed.
  */
@@ -791,6 +968,10 @@ export type Totals = {
  * What it was for.
  */
 period: PayPeriod,
+/**
+ * The day on which it counts as paid, if the employer gave one.
+ */
+pay_date: string | null,
 /**
  * The payments that these figures cover.
  */
@@ -929,4 +1110,8 @@ export type WorkerRequest = { "record": null } | { "postings": number } | { "pay
 /**
  * One worker's year before any repayment.
  */
-export type YearLine = { worker: Hex, name: string, lines: Lines, lacks: Lack | null, };
+export type YearLine = { worker: Hex, name: string,
+/**
+ * Its staff number, or nothing.
+ */
+number: string, lines: Lines, lacks: Lack | null, };

@@ -55,7 +55,8 @@ test('a payday with two operators and two key nodes down', async () => {
 
   const phone = await open('/#/worker', ada, { ...PHONE, deviceScaleFactor: 1.5 })
   await phone.route('**/v1/decrypt', (route) => {
-    if (route.request().postDataJSON().request.handles.length === 1) return route.continue()
+    if (route.request().postDataJSON().ask.direct.reads[0].handles.length === 1)
+      return route.continue()
   })
   await press(phone, 'Open payslip')
   await see(phone, 'Verified and decrypted')

@@ -2,20 +2,12 @@
 
 import { readFileSync } from 'node:fs'
 import { join } from 'node:path'
-import type { Handle } from '@veilpay/sdk'
+import { executorAbi, executorsOf, type Handle } from '@veilpay/sdk'
 import { type Address, concat, type Hex, keccak256, slice, toHex, zeroHash } from 'viem'
 import { privateKeyToAddress } from 'viem/accounts'
 import { expect, test } from 'vitest'
 import { type Clerk, foundFirm } from './support/clerk.ts'
-import {
-  firmAbi,
-  giveGas,
-  oldVeilpay,
-  type Somebody,
-  signIn,
-  somebody,
-  veilpay,
-} from './support/office.ts'
+import { giveGas, oldVeilpay, type Somebody, signIn, somebody, veilpay } from './support/office.ts'
 import { openSecret, unseal, viewOf } from './support/secrets.ts'
 import { net, startForFile } from './support/stage.ts'
 
@@ -65,11 +57,16 @@ const firmsSecret = async (employer: Somebody) =>
   openSecret(await readerOf(employer), (await profileOf(clerk.firm)).secret)
 
 async function notesOpenedBy(secrets: Hex[]) {
-  const logs = await net
-    .walletOf(boss.key)
-    .getContractEvents({ address: clerk.firm, abi: firmAbi, eventName: 'Paid', fromBlock: 0n })
+  const logs = await net.walletOf(boss.key).getContractEvents({
+    address: executorsOf(net.network),
+    abi: executorAbi,
+    eventName: 'TableRan',
+    fromBlock: 0n,
+    strict: true,
+  })
   return logs
-    .flatMap(({ args }) => secrets.flatMap((it) => unseal(it, (args as { note: Hex }).note) ?? []))
+    .flatMap(({ args }) => args.table.notes)
+    .flatMap((note) => secrets.flatMap((it) => unseal(it, note) ?? []))
     .map((it) => JSON.parse(it))
 }
 

@@ -72,3 +72,25 @@ test.each([
     [health, 13],
   ])
 })
+
+test('four key nodes can invent neither a mark nor a spare, and nine must find a spare ready', () => {
+  const shownWith = (saying: number) => {
+    const member = (status: object, index: number) => ({ index, address: '0x', up: true, status })
+    const said = { ready: true, marked: [0], spares: [{ address: '0x5', ready: true }] }
+    const junk = { ready: true, marked: 'all', spares: [null, 7] }
+    const overview = {
+      key_threshold: 9,
+      gateway: {},
+      operators: [member(HONEST, 0)],
+      key_nodes: Array.from({ length: 13 }, (_, at) => member(at < saying ? said : junk, at)),
+      gateways: [],
+    }
+    const [now] = extend([], overview as unknown as Overview, 0)
+    return [now?.operators[0]?.marks, now?.spares.map(({ ready }) => ready)]
+  }
+  expect([4, 5, 9].map(shownWith)).toEqual([
+    [0, []],
+    [5, [false]],
+    [9, [true]],
+  ])
+})

@@ -191,9 +191,9 @@ test.each([
 )
 
 test.each([
-  { period: '2027-02', code: 4444, message: 'pruned', words: 'final and due' },
-  { period: '2027-03', code: -32603, message: 'damaged', words: 'final and due' },
-  { period: '2027-04', code: -32007, message: 'slow down', words: 'slow down' },
+  { period: '2027-04', code: 4444, message: 'pruned', words: 'Reverse' },
+  { period: '2027-05', code: -32603, message: 'damaged', words: 'Reverse' },
+  { period: '2027-06', code: -32007, message: 'slow down', words: 'slow down' },
 ])(
   'only history that is lost for good is done without: "$message"',
   async ({ period, words, ...error }) => {
@@ -201,7 +201,10 @@ test.each([
     await alterReplies(page, ({ method }, reply) => {
       if (method === 'eth_getLogs') Object.assign(reply, { result: undefined, error })
     })
-    expect(await pay(page, period, wages(4))).toContain(words)
+    expect(await pay(page, period, wages(4))).toContain('final and due')
+    await see(card(page, 'Totals'), `for ${period}`)
+    await press(page, "Open the period's register")
+    await see(card(page, 'Totals'), words)
     await page.unrouteAll({ behavior: 'wait' })
   },
 )
@@ -273,7 +276,7 @@ test('an input that a faulty prover makes is refused before the wallet is asked'
     const [post, data] = [Worker.prototype.postMessage, Object.getOwnPropertyDescriptor(MessageEvent.prototype, 'data')]
     Worker.prototype.postMessage = function (job) {
       post.call(this, job)
-      if (job.name !== 'encryptInput') return
+      if (job.name !== 'encryptBatch') return
       const thread = this
       Worker.prototype.postMessage = post
       Object.defineProperty(MessageEvent.prototype, 'data', { get() {

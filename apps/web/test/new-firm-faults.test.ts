@@ -39,10 +39,10 @@ import { net, startForFile } from './support/stage.ts'
 const SETTLE = toFunctionSelector('settleAdvance(bytes32,bytes)')
 const boss = somebody()
 /** Three batches. */
-const STAFF = Array.from({ length: 70 }, somebody)
+const STAFF = Array.from({ length: 134 }, somebody)
 const FILE = ['address,bonus', ...STAFF.map((it, i) => `${it.address},${i}`)]
-/** 70 salaries of $1,000, and the bonuses. */
-const GROSS = '$72,415.00'
+/** 134 salaries of $1,000, and the bonuses. */
+const GROSS = '$142,911.00'
 let firm: Address
 
 type Verdict = 'pass' | 'drop' | 'lose the reply' | 'hold'
@@ -73,7 +73,7 @@ async function meddle(
 
 async function expectAllPaidOnce(page: Page, period: string) {
   const totals = card(page, 'Totals')
-  await see(totals, `70 payments for ${period}-01`)
+  await see(totals, `134 payments for ${period}-01`)
   await see(totals, GROSS)
   await press(page, "Open the period's register")
   const lines = (await savedBy(page, () => press(page, 'Export the register'))).trim().split('\n')
@@ -84,11 +84,11 @@ async function expectAllPaidOnce(page: Page, period: string) {
 
 startForFile()
 
-test('a firm of 70 is hired, with the time left on show, and a question before that is left', async () => {
+test('a firm of 134 is hired, with the time left on show, and a question before that is left', async () => {
   await giveGas(boss)
   const { page } = await pageOf(boss)
   firm = await createFirm(page)
-  await deposit(page, '1000000')
+  await deposit(page, '2000000')
   const staff = ['name,address,salary', ...STAFF.map((it, i) => `Baker ${i},${it.address},1000`)]
   const batches = new Set<Hex>()
   await meddle(page, (_, raw) => {
@@ -102,9 +102,9 @@ test('a firm of 70 is hired, with the time left on show, and a question before t
   const pass = (index: number) =>
     net.walletOf(boss.key).sendRawTransaction({ serializedTransaction: [...batches][index] as Hex })
   await pass(0)
-  await see(page, '1 of 6 batches')
+  await see(page, '1 of 12 batches')
   await pass(1)
-  await see(page, /2 of 6 batches are final. About \d+ \w+ left/)
+  await see(page, /2 of 12 batches are final. About \d+ \w+ left/)
   page.removeAllListeners('dialog')
   const asked = page.waitForEvent('dialog').then((it) => it.dismiss().then(() => it.message()))
   await press(page, 'Sign out')
@@ -124,11 +124,11 @@ test('a tab that is closed during a run loses nothing, and another browser pays 
   await send(first, 'Pay run')
   await see(first, /of 3 batches are final/)
   const { page } = await openOffice(boss, firm)
-  await see(page, 'No pay for these days yet: 38 workers')
+  await see(page, 'No pay for these days yet: 70 workers')
   await first.goto('about:blank')
 
   await choosePay(page, '2027-01', FILE)
-  await see(page, 'has 38 workers still to do')
+  await see(page, 'has 70 workers still to do')
   await send(page, 'Pay run')
   expect(await outcomeOf(card(page, 'Pay run'))).toContain('final and due')
   await expectAllPaidOnce(page, '2027-01')
@@ -162,7 +162,7 @@ test('a stop before the approval sends nothing', async () => {
 test('a file that another clerk paid with other amounts, while its review lay open, is not called paid', async () => {
   const [one, other] = [(await openOffice(boss, firm)).page, (await openOffice(boss, firm)).page]
   await choosePay(one, '2027-03', FILE.with(1, `${STAFF[0]?.address},5`))
-  await see(one, 'has 70 workers still to do')
+  await see(one, 'has 134 workers still to do')
   expect(await pay(other, '2027-03', FILE)).toContain('final and due')
   await send(one, 'Pay run')
   expect(await outcomeOf(card(one, 'Pay run'))).toMatch(/line 2: .* was paid other amounts/)
@@ -197,8 +197,8 @@ test('a run is paid while an operator and a key node are frozen, and a gateway i
 })
 
 test.each([
-  { period: '2027-05', at: 0, words: /^You stopped this.* 1 of 3 steps are done/, paid: 32 },
-  { period: '2027-06', at: 2, words: /final and due/, paid: 70 },
+  { period: '2027-05', at: 0, words: /^You stopped this.* 1 of 3 steps are done/, paid: 64 },
+  { period: '2027-06', at: 2, words: /final and due/, paid: 134 },
 ])(
   'a stop at batch $at says how much is done, and no more follows',
   async ({ period, at, words, paid }) => {
@@ -210,7 +210,7 @@ test.each([
     expect(await pay(page, period, FILE)).toMatch(words)
     await see(card(page, 'Totals'), `${paid} payments for ${period}`)
     expect(sent()).toBe(at + 1)
-    expect(await page.getByText('too late to stop').count()).toBe(paid === 70 ? 1 : 0)
+    expect(await page.getByText('too late to stop').count()).toBe(paid === 134 ? 1 : 0)
   },
 )
 
@@ -220,7 +220,7 @@ test('any of 50,000 staff can be found by name or address, or paged to', async (
   const { page } = await pageOf(boss)
   const reads = new Map<Hex, number>()
   let sealed: Json
-  // The first 70 are the real ones. The others have a name that does not open, which takes as long.
+  // The first 134 are the real ones. The others have a name that does not open, which takes as long.
   function enlarge(data: Hex, real?: Hex) {
     const { functionName, args } = decodeFunctionData({ abi, data }) as Json
     const own: Json = real && decodeFunctionResult({ abi, functionName, data: real })
@@ -263,7 +263,7 @@ test('any of 50,000 staff can be found by name or address, or paged to', async (
   await press(staff, /^0x0000…7a69/i)
   await see(staff, wanted)
   await staff.getByRole('searchbox').fill('baker')
-  await see(staff, '1–10 of 70')
+  await see(staff, '1–10 of 134')
   await page.unrouteAll({ behavior: 'ignoreErrors' })
 })
 

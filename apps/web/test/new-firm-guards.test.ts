@@ -2,7 +2,7 @@
 
 import { writeFileSync } from 'node:fs'
 import { join } from 'node:path'
-import { AccessDeniedError, decryptionAbi, veilActions } from '@veilpay/sdk'
+import { AccessDeniedError, decryptionAbi, executorAbi, veilActions } from '@veilpay/sdk'
 import type { Page } from 'playwright-core'
 import {
   type Address,
@@ -23,7 +23,7 @@ import {
 import { beforeAll, expect, test } from 'vitest'
 import type { Json } from '../../../sdk/test/support/fronts.ts'
 import { plantedCopy } from '../../../sdk/test/support/impostors.ts'
-import { artifact, inRepository } from '../../../sdk/test/support/localnet.ts'
+import { inRepository } from '../../../sdk/test/support/localnet.ts'
 import { card, PHONE, press, see, tableOf } from './support/browser.ts'
 import {
   act,
@@ -164,7 +164,7 @@ test('the net pay shows while the other lines are held up, and its limbs are sea
   }`)
   const net = see(card(page, 'Payslip').locator('.figure'), '$2,574.80')
   await page.route('**/v1/decrypt', async (route) => {
-    if (route.request().postDataJSON().request.handles.length > 1) await net
+    if (route.request().postDataJSON().ask.direct.reads[0].handles.length > 1) await net
     await route.continue()
   })
   await press(page, 'Open payslip')
@@ -469,12 +469,12 @@ test('an employer is warned before a file that the quota would not cover, and ma
     transport: http(),
   }).writeContract({
     address: net.network.contracts.executor,
-    abi: artifact('Executor').abi,
+    abi: executorAbi,
     functionName: 'setQuota',
     args: [boss.address, 300n, 0n],
   })
-  // Two payments and their funding take 2.04, and the proofs and instalments of both debts the rest.
-  await see(card(page, 'Pay run'), 'This takes 2.895 core-seconds, and the quota has 0.3.')
+  // Two payments and their funding take 1.915, and the proofs and instalments of both debts the rest.
+  await see(card(page, 'Pay run'), 'This takes 2.77 core-seconds, and the quota has 0.3.')
   await send(page, 'Pay run')
   expect(await outcomeOf(card(page, 'Pay run'))).toContain('final and due')
 })

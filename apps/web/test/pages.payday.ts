@@ -6,7 +6,7 @@
 import { execFileSync } from 'node:child_process'
 import { writeFileSync } from 'node:fs'
 import { veilActions } from '@veilpay/sdk'
-import { type Hex, parseAbiItem } from 'viem'
+import type { Hex } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { expect, test } from 'vitest'
 import { inRepository } from '../../../sdk/test/support/localnet.ts'
@@ -22,6 +22,7 @@ import {
   pay,
   somebody,
 } from './support/office.ts'
+import { viewOf } from './support/secrets.ts'
 import { net, startForTest } from './support/stage.ts'
 import { threadEngine } from './support/threads.ts'
 
@@ -102,38 +103,29 @@ test('a payday in the browser', { timeout: LIMIT_MS }, async () => {
   const client = net
     .walletOf(boss.key)
     .extend(veilActions({ network: net.network, engine: threadEngine() }))
-  const fromBlock = await client.getBlockNumber()
   const bonuses = fileOf('bonus', (it) => it.bonus, staff)
   prompts.length = 0
   const pay_s = await timed('final and due', () => pay(page, '2027-01', bonuses))
   const approvals = prompts.length
   const fund_s = await timed('is paid', () => act(page, 'Treasury', 'Release what is due'))
 
-  const event = parseAbiItem(
-    'event Paid(uint24 indexed run, address indexed account, uint16 index, uint40 previousPaidAt, bytes32[] payslip, bytes note)',
-  )
-  const payslips = new Map<Hex, readonly Hex[]>()
-  for (let block = fromBlock; block <= (await client.getBlockNumber()); block++) {
-    for (const { args } of await client.getLogs({
-      address: firm,
-      event,
-      fromBlock: block,
-      toBlock: block,
-      strict: true,
-    })) {
-      expect(payslips.has(args.account)).toBe(false)
-      payslips.set(args.account, args.payslip)
-    }
-  }
-  expect(payslips.size).toBe(staff.length)
   const unchecked = [...staff]
   const check = async () => {
     for (let it = unchecked.pop(); it; it = unchecked.pop()) {
-      const [{ account, salary, bonus }, payslip = []] = [it, payslips.get(it.account.address)]
+      const { account, salary, bonus } = it
+      const [, postings] = await viewOf<[Hex, { payslip: Hex[] }[]]>(
+        boss,
+        firm,
+        'postingsOf',
+        account.address,
+        0,
+        2n,
+      )
+      expect(postings).toHaveLength(1)
+      const payslip = postings[0]?.payslip ?? []
       const figures = await client.decrypt({
         account,
         handles: payslip.slice(0, 6),
-        grants: [payslip],
       })
       expect(figures).toEqual(SHARES.map((share) => (salary + bonus) * share))
     }

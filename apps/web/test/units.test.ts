@@ -10,7 +10,7 @@ import {
 } from '@veilpay/sdk'
 import { type Abi, type AbiParameter, encodeAbiParameters, type Hex } from 'viem'
 import { describe, expect, onTestFinished, test, vi } from 'vitest'
-import { artifact } from '../../../sdk/test/support/localnet.ts'
+import { abiOf } from '../../../sdk/test/support/localnet.ts'
 import { parseCents, parseMicros } from '../src/format.ts'
 import {
   extend,
@@ -43,7 +43,7 @@ test.each<[string, Abi]>([
         ? `${item.name}(${describeAll(item.inputs)}) ${describeAll('outputs' in item ? item.outputs : [])}`
         : [],
     )
-  const compiled = signatures(artifact(name).abi)
+  const compiled = signatures(abiOf(name))
   expect(signatures(used).filter((signature) => !compiled.includes(signature))).toEqual([])
 })
 

@@ -10,7 +10,8 @@ abstract contract Rosters {
     enum Role {
         None,
         Operator,
-        KeyNode
+        KeyNode,
+        Spare
     }
 
     /// @notice Either a new roster for `role`, or, with no role, new code for some names.
@@ -46,6 +47,16 @@ abstract contract Rosters {
         bytes publicKeys;
     }
 
+    /// @notice What one key node finds. Each number has a bit for each seat, or for each spare.
+    struct Marks {
+        /// @dev The `id` of the lineup that the bits refer to.
+        bytes32 lineup;
+        uint64 absent;
+        uint64 lying;
+        uint64 ready;
+        uint64 expiresAt;
+    }
+
     uint256 private constant MAX_URL_BYTES = 256;
 
     Releases public releases;
@@ -74,6 +85,16 @@ abstract contract Rosters {
     address internal _vouchedCode;
     /// @notice A key node's signature for the `vouchedCode`, which whoever uses it must check.
     mapping(address keyNode => bytes) public voucherOf;
+    /// @dev Only those count whose role still says so.
+    address[] internal _spares;
+    mapping(address keyNode => Marks) internal _marksOf;
+    /// @notice It has lost a seat for lying, and never gets another.
+    mapping(address account => bool) public isBarred;
+    /// @notice How many seats have passed to spares.
+    uint32 public swaps;
+    /// @notice It changes with all that a running node must take in within an epoch: a swap, the
+    /// spares, and a member's URL. It is zero until the first of those.
+    bytes32 public revision;
 
     event Registered(address indexed account, bytes32 dealingKey, string url);
     event Seated(Role indexed role, uint32 indexed epoch, uint8 threshold, address[] members);
@@ -90,8 +111,11 @@ abstract contract Rosters {
 
     /// @notice Anyone may. A ceremony deals to the key that each seat had when it began.
     function register(bytes32 dealingKey, string calldata url) external {
-        cardOf[msg.sender].dealingKey = dealingKey;
-        _setUrl(cardOf[msg.sender], url);
+        Card storage card = cardOf[msg.sender];
+        bool hasMoved = keccak256(bytes(card.url)) != keccak256(bytes(url));
+        if (hasMoved && roleOf[msg.sender] != Role.None) _revise();
+        card.dealingKey = dealingKey;
+        _setUrl(card, url);
         emit Registered(msg.sender, dealingKey, url);
     }
 
@@ -123,10 +147,11 @@ abstract contract Rosters {
         uint256 needed = _rosterOf(role).threshold;
         require(given >= needed, TooFewSignatures(given, needed));
 
+        bool isSeat = role == Role.Operator || role == Role.KeyNode;
         address previous;
         for (uint256 start; start < signatures.length; start += Signatures.LENGTH) {
             address signer = Signatures.signer(digest, signatures[start:start + Signatures.LENGTH]);
-            require(role != Role.None && roleOf[signer] == role, UnknownSigner(signer));
+            require(isSeat && roleOf[signer] == role, UnknownSigner(signer));
             require(signer > previous, SignersNotAscending());
             previous = signer;
         }
@@ -135,6 +160,11 @@ abstract contract Rosters {
     function _setUrl(Card storage card, string calldata url) internal {
         require(bytes(url).length <= MAX_URL_BYTES, UrlTooLong());
         card.url = url;
+    }
+
+    /// @dev No two forks share a revision, unless they share the block before it.
+    function _revise() internal {
+        revision = keccak256(abi.encode(revision, blockhash(block.number - 1), msg.sender));
     }
 
     function _seatOperators(Roster memory roster) internal {
@@ -166,12 +196,23 @@ abstract contract Rosters {
             size <= most && threshold <= size && 3 * threshold > 2 * size,
             UnsafeThreshold(role, threshold, size)
         );
-        for (uint256 i; i < size; ++i) {
+        return _checkMembers(role, members);
+    }
+
+    function _checkMembers(Role role, address[] memory members)
+        internal
+        view
+        returns (uint256 staying)
+    {
+        for (uint256 i; i < members.length; ++i) {
             address member = members[i];
-            if (roleOf[member] == role) {
+            Role present = roleOf[member];
+            if (present == role) {
                 ++staying;
             } else {
-                require(member != address(0) && roleOf[member] == Role.None, InvalidMember(member));
+                bool isFree =
+                    present == Role.None || (present == Role.Spare && role == Role.Operator);
+                require(isFree && member != address(0) && !isBarred[member], InvalidMember(member));
             }
             for (uint256 j; j < i; ++j) {
                 require(member != members[j], InvalidMember(member));

@@ -1,18 +1,23 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {Debt, Debts} from "../lib/Debt.sol";
+import {IAppRegistry} from "../Veil.sol";
+import {Debt, Debts, NO_DEBT} from "../lib/Debt.sol";
+import {Tables} from "../lib/Tables.sol";
 import {Words} from "../lib/Words.sol";
+import {Proxies} from "../upgrades/Proxies.sol";
+import {StoredTable} from "./KeptSteps.sol";
 import {Loan, Loans} from "./Loans.sol";
+import {Quotas} from "./Quotas.sol";
 import {Holding, Right} from "./RevocableGrants.sol";
 
 /// @title Who may use each handle, and the grants that can be revoked
 /// @notice A right is the union of grants. Each grant belongs to its grantor: nobody else can
 /// withdraw or weaken it, and revoking it does not touch what the grantee granted in turn.
 /// Rights to read change only with an event, so the events alone tell who may read what.
-/// @dev A right of use is a loan, a lasting grant or a place in a kept list. Each carries a debt,
-/// and each is made from the debt that `_requireUse` returns, or from that of a program.
-abstract contract AccessList {
+/// @dev A right of use is a loan, a lasting grant, a place in a kept list or a table's kept step. Each
+/// carries a debt, and each is made from the debt that `_requireUse` returns, or from a program's.
+abstract contract AccessList is Quotas {
     /// @dev The hash has a slot to itself: whoever found two lists with one hash could keep one and
     /// recall the other, and so use any handles that it chose beforehand.
     struct KeptList {
@@ -24,6 +29,12 @@ abstract contract AccessList {
 
     mapping(bytes32 handle => mapping(address account => Holding)) internal _holdings;
     mapping(address app => mapping(bytes32 name => KeptList)) private _kept;
+    mapping(bytes23 id => StoredTable) internal _tables;
+    mapping(uint32 number => address app) internal _appNumbered;
+    mapping(uint256 number => mapping(address account => bool)) internal _isSharedWith;
+    /// @dev On an upgraded network, what tells its firms and tokens from other contracts.
+    IAppRegistry internal _registry;
+    bytes32 internal _proxyCodeHash;
 
     event Granted(bytes32 handle, address account, address grantor, bool readOnly);
     event Revoked(bytes32 handle, address account, address grantor);
@@ -79,6 +90,11 @@ abstract contract AccessList {
         Loans.setAbsent(handles, msg.sender, Loans.create(list.debt, 0));
     }
 
+    /// @notice Whether `app` has ever kept a list under `name` here.
+    function hasKept(address app, bytes32 name) external view returns (bool) {
+        return _kept[app][name].isKept;
+    }
+
     /// @notice Whether `account` may compute on `handle` and grant it, at this point. A kept list
     /// counts only once it is recalled.
     function canUse(bytes32 handle, address account) external view returns (bool isHeld) {
@@ -96,19 +112,38 @@ abstract contract AccessList {
         }
     }
 
-    function _requireUse(bytes32 handle) internal view returns (Debt) {
-        Loan loan = Loans.get(handle, msg.sender);
-        if (loan.exists()) return loan.debt();
-        Holding storage holding = _holdings[handle][msg.sender];
-        if (!holding.canUse()) revert NotAllowed(handle, msg.sender);
-        return holding.debt;
+    function _requireUse(bytes32 handle) internal view returns (Debt debt) {
+        bool isHeld;
+        (isHeld, debt) = _rightOf(handle, msg.sender);
+        if (!isHeld) revert NotAllowed(handle, msg.sender);
+    }
+
+    /// @dev The rows of `KeptSteps.find`, or zero unless the table is `account`'s or shared with it.
+    function _keptRight(bytes32 handle, address account) internal view returns (uint256, Debt) {
+        if (!Tables.isInTable(handle)) return (0, NO_DEBT);
+        // forge-lint: disable-next-line(unsafe-typecast)
+        (uint256 rows, uint256 app, Debt debt) = _tables[bytes23(handle)].find(handle);
+        bool isHeld = rows != 0 && (app == _apps[account].number || _isSharedWith[app][account]);
+        return (isHeld ? rows : 0, debt);
     }
 
     function _rightOf(bytes32 handle, address account) private view returns (bool isHeld, Debt) {
         Loan loan = Loans.get(handle, account);
         if (loan.exists()) return (true, loan.debt());
+        (uint256 rows, Debt debt) = _keptRight(handle, account);
+        if (rows != 0) return (true, debt);
         Holding storage holding = _holdings[handle][account];
-        return (holding.canUse(), holding.debt);
+        if (holding.canUse()) return (true, holding.debt);
+        return (_hasFirst && _bringsAlong(handle, account), NO_DEBT);
+    }
+
+    /// @dev The first executor does not tell a right's debt. So only the network's own firms and
+    /// tokens, which run nothing there any more, may use here what they may use there.
+    function _bringsAlong(bytes32 handle, address account) private view returns (bool) {
+        bytes32 name = Proxies.nameOf(account, Proxies.ownReleases());
+        if (name != "payroll" && name != "token") return false;
+        (, bytes32 madeFrom) = _registry.originOf(account);
+        return madeFrom == _proxyCodeHash && AccessList(_first).canUse(handle, account);
     }
 
     function _grant(bytes32 handle, address account, Right right) private {

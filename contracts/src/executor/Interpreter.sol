@@ -14,6 +14,7 @@ struct Frame {
     /// @dev With the folds, which cost an operator as much.
     uint256 multiplications;
     uint256 marks;
+    address domain;
 }
 
 /// @title From a program to its results
@@ -43,17 +44,18 @@ library Interpreter {
 
     /// @param operands The caller has checked its right to each of them.
     /// @dev A step that is cut short reads whatever follows the code, and is refused at the end.
-    function interpret(bytes memory code, bytes memory operands, bytes[] memory inputs)
-        internal
-        view
-        returns (Frame memory frame)
-    {
+    function interpret(
+        address domain,
+        bytes memory code,
+        bytes memory operands,
+        bytes[] memory inputs
+    ) internal view returns (Frame memory frame) {
         require(code.length > 1, MalformedProgram());
         require(uint8(code[0]) == VERSION, UnknownVersion(uint8(code[0])));
         require(operands.length <= 32 * MAX_OPERANDS, ProgramTooLong());
         require(operands.length % 32 == 0, MalformedProgram());
         // An operation takes three bytes or more.
-        frame = Frame(Words.withRoom(code.length / 3 + 1), operands, inputs, 0, 0, 0);
+        frame = Frame(Words.withRoom(code.length / 3 + 1), operands, inputs, 0, 0, 0, domain);
         uint256 position = 1;
         unchecked {
             while (position < code.length) {
@@ -90,7 +92,7 @@ library Interpreter {
             }
         }
         if (frame.results.length == 32 * MAX_OPERATIONS) revert ProgramTooLong();
-        Words.push(frame.results, Handles.derive(op, lhs, rhs));
+        Words.push(frame.results, Handles.derive(frame.domain, op, lhs, rhs));
     }
 
     /// @dev The handle that the last two bytes of `bits` name.

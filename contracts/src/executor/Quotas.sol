@@ -38,89 +38,61 @@ abstract contract Quotas {
         uint32 writes;
     }
 
-    /// @notice With the zero address there are no quotas, and every program is covered.
-    address public immutable registrar;
-    Checkpoints public immutable checkpoints;
+    struct App {
+        address namedSponsor;
+        bool hasNamed;
+        /// @dev From one, once it has run a table.
+        uint32 number;
+    }
 
-    Prices public prices = Prices(5, 25, 50);
-    /// @dev The latest block with a best-effort program, and how many it has. They share the slot
-    /// of `deployedAt`, which is never zero, so no program pays for a new slot.
+    /// @dev Best-effort programs are numbered within their block, and the first executor's from zero.
+    uint32 private constant SECOND_EXECUTORS_INDEXES = 2 ** 19;
+
+    // All that every program reads shares one slot, which is never zero.
+    uint32 internal _addMs;
+    uint32 internal _mulMs;
+    uint32 internal _inputMs;
+    /// @dev Without quotas every program is covered.
+    bool internal _hasQuotas;
+    bool internal _hasFirst;
+    /// @dev Whether a sponsor without a bucket here starts from the one it has in the first executor.
+    bool internal _inheritsQuotas;
+    /// @dev The latest block with a best-effort program, and how many it has.
     uint64 private _countedBlock;
     uint32 private _bestEffortCount;
+    uint32 internal _appCount;
+
+    /// @dev The executor that an upgraded network began with. It answers to the same views.
+    address internal _first;
+    Checkpoints public checkpoints;
     /// @notice No earlier block holds an event of this contract.
-    /// @dev In storage, so that the contract's code is the same in whichever block it is created.
-    uint64 public deployedAt = uint64(block.number);
+    uint64 public deployedAt;
 
-    mapping(address app => address) public namedSponsorOf;
-    mapping(address sponsor => mapping(address app => bool)) public hasAgreedToSponsor;
-
-    mapping(address sponsor => Quota) private _quotas;
+    mapping(address account => App) internal _apps;
+    mapping(address sponsor => mapping(address app => bool)) internal _hasAgreed;
+    mapping(address sponsor => Quota) internal _quotas;
     mapping(uint256 blockNumber => mapping(uint256 group => Payments)) private _payments;
 
-    event QuotaSet(address indexed sponsor, uint64 capacityMs, uint64 refillMsPerSecond);
-    event PricesSet(Prices prices);
-    event SponsorNamed(address indexed app, address indexed sponsor);
-    event SponsorshipSet(address indexed app, address indexed sponsor, bool isAgreed);
-
-    error NotRegistrar(address account);
-    error ZeroPrice();
-
-    modifier onlyRegistrar() {
-        require(msg.sender == registrar && registrar != address(0), NotRegistrar(msg.sender));
-        _;
+    function namedSponsorOf(address app) public view returns (address) {
+        App storage it = _apps[app];
+        return it.hasNamed || !_hasFirst ? it.namedSponsor : Quotas(_first).namedSponsorOf(app);
     }
 
-    // Quotas are off unless a registrar is named. Gain: a stranger's work is best effort and waits
-    // behind payslips; `Committee` in devnet/localnet has the figures. Why off: somebody has to say
-    // who is an employer. Turn on: for any network that strangers can reach. It cannot be added
-    // later. See journal/best-effort.md and journal/bugs/free-sponsors.md.
-    constructor(address registrar_, Checkpoints checkpoints_) {
-        registrar = registrar_;
-        checkpoints = checkpoints_;
-    }
-
-    /// @notice Gives `sponsor` a full bucket. With no refill it is a quota given once, and with no
-    /// capacity it is none.
-    function setQuota(address sponsor, uint64 capacityMs, uint64 refillMsPerSecond)
-        public
-        onlyRegistrar
-    {
-        _quotas[sponsor] = Quota(capacityMs, refillMsPerSecond, capacityMs, uint64(block.timestamp));
-        emit QuotaSet(sponsor, capacityMs, refillMsPerSecond);
-    }
-
-    /// @notice The same, but it leaves a quota that `sponsor` has by then as it is.
-    function offerQuota(address sponsor, uint64 capacityMs, uint64 refillMsPerSecond) external {
-        if (_quotas[sponsor].capacityMs == 0) setQuota(sponsor, capacityMs, refillMsPerSecond);
-    }
-
-    function setPrices(Prices calldata next) external onlyRegistrar {
-        require(next.addMs != 0 && next.mulMs != 0 && next.inputMs != 0, ZeroPrice());
-        prices = next;
-        emit PricesSet(next);
-    }
-
-    /// @notice Asks `sponsor` to pay for the caller's programs. It counts once `sponsor` agrees.
-    function nameSponsor(address sponsor) external {
-        namedSponsorOf[msg.sender] = sponsor;
-        emit SponsorNamed(msg.sender, sponsor);
-    }
-
-    /// @notice Agrees, or no longer agrees, to pay for `app`. It counts while `app` names the caller.
-    function setSponsorship(address app, bool isAgreed) external {
-        hasAgreedToSponsor[msg.sender][app] = isAgreed;
-        emit SponsorshipSet(app, msg.sender, isAgreed);
+    function hasAgreedToSponsor(address sponsor, address app) public view returns (bool) {
+        return
+            _hasAgreed[sponsor][app] || _hasFirst && Quotas(_first).hasAgreedToSponsor(sponsor, app);
     }
 
     /// @notice Whose quota pays for `app`: the account that it names if that agrees, or else itself.
     function sponsorOf(address app) public view returns (address) {
-        address named = namedSponsorOf[app];
-        return named != address(0) && hasAgreedToSponsor[named][app] ? named : app;
+        address named = namedSponsorOf(app);
+        return named != address(0) && hasAgreedToSponsor(named, app) ? named : app;
     }
 
     /// @notice The bucket as it stands now.
     function quotaOf(address sponsor) public view returns (Quota memory quota) {
         quota = _quotas[sponsor];
+        if (quota.capacityMs == 0 && _inheritsQuotas) return Quotas(_first).quotaOf(sponsor);
         uint256 available =
             quota.availableMs + (block.timestamp - quota.updatedAt) * quota.refillMsPerSecond;
         quota.availableMs = available < quota.capacityMs ? uint64(available) : quota.capacityMs;
@@ -130,8 +102,14 @@ abstract contract Quotas {
     /// @notice Who is charged when a handle that `app` granted is read.
     function grantorOf(address app) public view returns (Grantor memory) {
         address sponsor = sponsorOf(app);
-        bool hasQuota = registrar == address(0) || _quotas[sponsor].capacityMs != 0;
+        bool hasQuota = !_hasQuotas || _quotas[sponsor].capacityMs != 0 || _inheritsQuotas
+            && quotaOf(sponsor).capacityMs != 0;
         return Grantor(hasQuota ? sponsor : app, hasQuota);
+    }
+
+    /// @dev Handles and inputs name a network's first executor, so they mean the same in both.
+    function _domain() internal view returns (address) {
+        return _hasFirst ? _first : address(this);
     }
 
     /// @dev A mark puts reads ahead at every key node, so each beyond one for an operation costs an
@@ -141,9 +119,8 @@ abstract contract Quotas {
         view
         returns (uint256)
     {
-        Prices memory price = prices;
         uint256 additions = (marks > operations ? marks : operations) - multiplications - inputs;
-        return additions * price.addMs + multiplications * price.mulMs + inputs * price.inputMs;
+        return additions * _addMs + multiplications * _mulMs + inputs * _inputMs;
     }
 
     /// @dev Decides a program's tier, and returns the debt that its results carry.
@@ -152,7 +129,7 @@ abstract contract Quotas {
         internal
         returns (Debt)
     {
-        if (registrar == address(0)) return NO_DEBT;
+        if (!_hasQuotas) return NO_DEBT;
 
         bool[] memory isOwed = new bool[](parents.length);
         for (uint256 i; i < parents.length; ++i) {
@@ -203,5 +180,6 @@ abstract contract Quotas {
     function _nextIndex() private returns (uint32 index) {
         index = _countedBlock == block.number ? _bestEffortCount : 0;
         (_countedBlock, _bestEffortCount) = (uint64(block.number), index + 1);
+        if (_hasFirst) index += SECOND_EXECUTORS_INDEXES;
     }
 }

@@ -46,6 +46,13 @@ library Debts {
         return uint64(uint256(blockNumber(debt)) << 32 | index(debt));
     }
 
+    function programIds(Debt[] memory debts) internal pure returns (uint64[] memory ids) {
+        ids = new uint64[](debts.length);
+        for (uint256 i; i < ids.length; ++i) {
+            ids[i] = programId(debts[i]);
+        }
+    }
+
     /// @notice The smaller debt. Of two programs that made one handle, either will do.
     function min(Debt a, Debt b) internal pure returns (Debt) {
         return Debt.unwrap(a) < Debt.unwrap(b) ? a : b;

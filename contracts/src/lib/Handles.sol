@@ -31,20 +31,32 @@ library Handles {
     /// @notice Within these two limits every ciphertext can be decoded.
     uint256 internal constant MAX_LIMBS = 8;
     uint256 internal constant MAX_BOUND = 2 ** 42;
-    uint256 private constant BOUND_BITS = 2 ** 48 - 1;
+    uint256 internal constant BOUND_BITS = 2 ** 48 - 1;
+    /// @dev The top bit of the width's byte marks a table's handle.
+    uint256 internal constant WIDTH_BITS = 0x7f;
 
     error WidthOutOfRange(uint256 limbs);
     error BoundOverflow(uint256 bound);
 
+    /// @param domain The network's first executor, whose address is in every handle.
     /// @param lhs The first operand, the constant, or the hash of an input.
     /// @param rhs The second operand, the factor, or an input's sender and width. Otherwise zero.
-    function derive(uint256 op, uint256 lhs, uint256 rhs) internal view returns (bytes32 handle) {
+    function derive(address domain, uint256 op, uint256 lhs, uint256 rhs)
+        internal
+        view
+        returns (bytes32)
+    {
+        return bytes32(_hash(domain, op, lhs, rhs) >> 56 << 56 | shape(op, lhs, rhs));
+    }
+
+    /// @notice A result's width and bound, as the last seven bytes of its handle.
+    function shape(uint256 op, uint256 lhs, uint256 rhs) internal pure returns (uint256) {
         // Rights exist only on derived handles, so an operand's shape can be believed, and nothing
         // here can overflow.
-        (uint256 limbs, uint256 bound) = (lhs >> 48 & 0xff, lhs & BOUND_BITS);
+        (uint256 limbs, uint256 bound) = (lhs >> 48 & WIDTH_BITS, lhs & BOUND_BITS);
         unchecked {
             if (op == ADD || op == SUB) {
-                if (rhs >> 48 & 0xff > limbs) limbs = rhs >> 48 & 0xff;
+                if (rhs >> 48 & WIDTH_BITS > limbs) limbs = rhs >> 48 & WIDTH_BITS;
                 bound += rhs & BOUND_BITS;
             } else if (op == MUL) {
                 if (rhs > 0xff) ++limbs;
@@ -59,7 +71,15 @@ library Handles {
         }
         if (limbs == 0 || limbs > MAX_LIMBS) revert WidthOutOfRange(limbs);
         if (bound > MAX_BOUND) revert BoundOverflow(bound);
-        return bytes32(_hash(op, lhs, rhs) >> 56 << 56 | limbs << 48 | bound);
+        return limbs << 48 | bound;
+    }
+
+    /// @notice The larger width and the larger bound of a shape and a handle.
+    function widest(uint256 shape_, uint256 handle) internal pure returns (uint256) {
+        (uint256 limbs, uint256 bound) = (handle >> 48 & WIDTH_BITS, handle & BOUND_BITS);
+        if (shape_ >> 48 > limbs) limbs = shape_ >> 48;
+        if (shape_ & BOUND_BITS > bound) bound = shape_ & BOUND_BITS;
+        return limbs << 48 | bound;
     }
 
     function _shapeOf(uint256 value) private pure returns (uint256 limbs, uint256 bound) {
@@ -70,11 +90,15 @@ library Handles {
     }
 
     /// @dev `keccak256(abi.encode(...))` of these six words, without taking up memory.
-    function _hash(uint256 op, uint256 lhs, uint256 rhs) private view returns (uint256 hash) {
+    function _hash(address domain, uint256 op, uint256 lhs, uint256 rhs)
+        private
+        view
+        returns (uint256 hash)
+    {
         assembly ("memory-safe") {
             let words := mload(0x40)
             mstore(words, chainid())
-            mstore(add(words, 32), address())
+            mstore(add(words, 32), shr(96, shl(96, domain)))
             mstore(add(words, 64), caller())
             mstore(add(words, 96), op)
             mstore(add(words, 128), lhs)

@@ -21,10 +21,13 @@ library Signatures {
 
     /// @notice What is signed for a message to this contract on this chain.
     function digest(bytes32 structHash) internal view returns (bytes32) {
+        return digest(structHash, address(this));
+    }
+
+    /// @notice The same for a message to `verifier`.
+    function digest(bytes32 structHash, address verifier) internal view returns (bytes32) {
         bytes32 domain = keccak256(
-            abi.encode(
-                DOMAIN_TYPE, keccak256("Veilpay"), keccak256("1"), block.chainid, address(this)
-            )
+            abi.encode(DOMAIN_TYPE, keccak256("Veilpay"), keccak256("1"), block.chainid, verifier)
         );
         return keccak256(abi.encodePacked(hex"1901", domain, structHash));
     }

@@ -5,7 +5,6 @@ import {Veil} from "../Veil.sol";
 import {Restores} from "../lib/Restores.sol";
 import {Signatures} from "../lib/Signatures.sol";
 import {Backing} from "./Backing.sol";
-import {Hints} from "./Hints.sol";
 
 /// @title Acting by signature
 /// @notice The officers sign once for any number of prepared steps, such as the batches of a run.
@@ -48,7 +47,7 @@ abstract contract Approvals is Backing {
     /// @notice Takes an approved step. One that was taken already does nothing.
     /// @param signatures The employer's, and the second approver's if the firm has one.
     function execute(Approval calldata approval, bytes[2] calldata signatures, Step calldata step)
-        public
+        external
     {
         bytes32 id = Signatures.digest(keccak256(abi.encode(APPROVAL_TYPE, approval)));
         require(_rootOf(step) == approval.steps, UnknownStep());
@@ -71,18 +70,6 @@ abstract contract Approvals is Backing {
         }
         progress.changes = _signedVersion() - approval.termsVersion;
         emit StepDone(id, step.index);
-    }
-
-    /// @notice The same, with the `sums` that its payments lack. A proposal leaves them out, since any
-    /// other pay of its workers would change them before it is sent.
-    function executeWithSums(
-        Approval calldata approval,
-        bytes[2] calldata signatures,
-        Step calldata step,
-        Hints.Hint[] calldata hints
-    ) external {
-        Hints.store(hints);
-        execute(approval, signatures, step);
     }
 
     /// @notice Voids the steps of an approval that are not taken yet, calls off its withdrawal, and

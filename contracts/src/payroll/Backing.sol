@@ -1,10 +1,12 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {eint} from "../Veil.sol";
+import {Veil, eint} from "../Veil.sol";
+import {Restores} from "../lib/Restores.sol";
 import {Signatures} from "../lib/Signatures.sol";
+import {Tables} from "../lib/Tables.sol";
 import {State} from "./State.sol";
-import {Holding, MICROS_PER_CENT, PAYEES, Worker} from "./Types.sol";
+import {Holding, MICROS_PER_CENT, PAYEES, WorkerRecord} from "./Types.sol";
 
 /// @title The money behind a firm's books
 /// @notice All that a firm has taken from its token, less what it has credited, equals its treasury
@@ -31,12 +33,39 @@ abstract contract Backing is State {
     }
 
     function _payOut(address to, eint amount) internal {
-        _token.credit(to, amount.allowTransient(address(_token)));
+        _token.credit(to, _lend(amount));
+    }
+
+    /// @dev Lets the token use a value: a table's for ever, and any other during this transaction.
+    function _lend(eint value) internal returns (eint) {
+        if (!Tables.isInTable(eint.unwrap(value))) return value.allowTransient(address(_token));
+        if (!_sharesTables) _shareTables();
+        return value;
+    }
+
+    function _shareTables() internal {
+        _sharesTables = true;
+        Veil.shareTables(address(_token));
+    }
+
+    /// @dev What is set aside of a line for a payee, or unset.
+    function _poolOf(address payee, uint256 line) internal view returns (eint sum) {
+        if (_pools[payee].opensAt[line] != 0) sum = _pools[payee].lines[line];
+    }
+
+    function _plus(eint sum, eint part) internal returns (eint) {
+        return sum.isInitialized() ? sum.add(part) : part;
+    }
+
+    /// @dev A firm can bring an earlier treasury's handle back, by showing the same input again. Only
+    /// between two fundings does that handle stand for all that is due.
+    function _idOfFunding(eint[] memory checks, eint basis) internal view returns (bytes32) {
+        return keccak256(abi.encode(_fundingCount + Restores.mark(), basis, checks));
     }
 
     function _setPayees(address[PAYEES] memory next) internal {
         _payees = next;
-        _checkPayees();
+        _checkPayees(PAYEES);
         emit PayeesChanged(next);
     }
 
@@ -68,8 +97,8 @@ abstract contract Backing is State {
         delete _withdrawal;
     }
 
-    function _checkPayees() internal view {
-        for (uint256 i; i < PAYEES; ++i) {
+    function _checkPayees(uint256 count) internal view {
+        for (uint256 i; i < count; ++i) {
             _checkPayee(_payees[i]);
         }
     }
@@ -91,13 +120,14 @@ abstract contract Backing is State {
     }
 
     /// @dev Whether a worker was ever paid, and has no payment that is due. A funding covers all
-    /// runs, so the latest payment tells.
+    /// runs, so the latest posting tells.
     function _isAllPaid(address account) internal view returns (bool) {
         return _workers[account].year != 0 && _lastRunOf(account) <= _fundedRuns;
     }
 
     function _lastRunOf(address account) internal view returns (uint24) {
-        Worker storage worker = _workers[account];
+        WorkerRecord storage worker = _workers[account];
+        if (worker.place != 0) return _batches[worker.place >> 8].run;
         return _years[account][worker.year].entries[worker.entries - 1].run;
     }
 
@@ -115,12 +145,13 @@ abstract contract Backing is State {
     /// @param cents What the batch sets aside so far, for `_chargeReserves`.
     function _reserve(address account, eint cents) internal returns (eint) {
         if (!_isBacked()) return cents;
-        (Holding storage holding, Worker storage worker) = (_holdings[account], _workers[account]);
+        (Holding storage holding, WorkerRecord storage worker) =
+            (_holdings[account], _workers[account]);
         cents = _release(account, cents);
         holding.reserve =
             worker.advances == 0 ? worker.limit : worker.limit.add(worker.drawnUnder).allowThis();
         (holding.reservedBy, _awaitsFunding) = (_fundingCount + 1, true);
-        return cents.add(holding.reserve);
+        return _plus(cents, holding.reserve);
     }
 
     /// @dev The opposite, for all of a worker's reserve. Any debt must be charged to the treasury.

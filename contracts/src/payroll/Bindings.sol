@@ -8,7 +8,17 @@ import {Period} from "./Types.sol";
 /// bound to an address that follows from its purpose. No caller names that address: an employer could
 /// otherwise hand in a worker's draw as a bonus, and read it in the totals.
 library Bindings {
-    /// @notice A bonus, or a line of an itemised payment.
+    /// @notice The inputs of a batch of payments.
+    function batch(Period memory period, address[] calldata accounts)
+        internal
+        pure
+        returns (address)
+    {
+        bytes32 hash = keccak256(abi.encode(key(period), keccak256(abi.encodePacked(accounts))));
+        return address(uint160(uint256(hash)));
+    }
+
+    /// @notice An itemised net that stands alone, and each input of a payment from before tables.
     function pay(Period memory period, address account) internal pure returns (address) {
         return _derive(key(period), account);
     }
@@ -28,7 +38,7 @@ library Bindings {
         return _derive("worker", account);
     }
 
-    /// @notice The firm's carries and other proofs.
+    /// @notice The firm's witnesses and carries.
     function firm() internal pure returns (address) {
         return _derive("firm", address(0));
     }

@@ -4,7 +4,7 @@ pragma solidity ^0.8.28;
 import {Program, Term, eint} from "../Veil.sol";
 import {Bindings} from "./Bindings.sol";
 import {Debts} from "./Debts.sol";
-import {AMOUNT_LIMBS, Claim, Cover, Period, Worker} from "./Types.sol";
+import {AMOUNT_LIMBS, Claim, Cover, Period, WorkerRecord} from "./Types.sol";
 
 /// @title Proofs of how much of a credit limit one pay covers
 /// @notice A pay repays no more of a debt than was proved here, so no net pay is negative whatever
@@ -50,7 +50,7 @@ abstract contract Coverage is Debts {
         external
         returns (eint check)
     {
-        Worker storage worker = _employed(account);
+        WorkerRecord storage worker = _employed(account);
         bool isWorkers = _sender() == _ownerOf(account) && proof.pay.length == 0;
         if (!isWorkers) _checkRole(WITNESSES);
         require(claim.cover.netRate != 0 && proof.carries.length == 2, UnknownClaim());
@@ -92,14 +92,14 @@ abstract contract Coverage is Debts {
     function checkCovers(address[] calldata accounts, eint[] calldata pays) external view {
         require(accounts.length == pays.length, LengthMismatch());
         for (uint256 i; i < accounts.length; ++i) {
-            Worker storage worker = _workers[accounts[i]];
+            WorkerRecord storage worker = _workers[accounts[i]];
             bool isKnown = worker.advances == 0 || _covers[pays[i]][worker.drawnUnder].netRate != 0;
             require(isKnown, CoverMissing(accounts[i]));
         }
     }
 
     /// @dev Counts a worker's requests against what the firm's quota pays for, if that has room.
-    function _sponsorRequests(Worker storage worker, uint8 count) internal returns (bool) {
+    function _sponsorRequests(WorkerRecord storage worker, uint8 count) internal returns (bool) {
         if (worker.sponsoredRequests + count > SPONSORED_REQUESTS_BETWEEN_PAYS) return false;
         worker.sponsoredRequests += count;
         return true;

@@ -6,7 +6,7 @@ import {Restores} from "../lib/Restores.sol";
 import {Bindings} from "./Bindings.sol";
 import {Coverage} from "./Coverage.sol";
 import {Idempotency} from "./Idempotency.sol";
-import {AMOUNT_LIMBS, Advance, MICROS_PER_CENT, WHOLE, Worker} from "./Types.sol";
+import {AMOUNT_LIMBS, Advance, MICROS_PER_CENT, WHOLE, WorkerRecord} from "./Types.sol";
 
 /// @title Advances against an encrypted credit limit
 /// @notice A worker splits the headroom into a `draw` and a `remainder`, both unsigned, and the key
@@ -44,7 +44,7 @@ abstract contract Credit is Coverage, Idempotency {
 
     /// @notice Asks for an advance. A worker without gas has this relayed.
     function requestAdvance(AdvanceRequest calldata request) external returns (eint check) {
-        Worker storage worker = _own(request.account);
+        WorkerRecord storage worker = _own(request.account);
         _checkNotDone(request.account, request.idempotencyKey);
         (uint48 version, eint headroom) = creditOf(request.account);
         require(
@@ -74,7 +74,7 @@ abstract contract Credit is Coverage, Idempotency {
         require(advance.account != address(0), UnknownAdvance(check));
         bool isInTime = block.timestamp <= advance.expiresAt;
         require(isInTime || _sender() == _ownerOf(advance.account), AdvanceExpired());
-        Worker storage worker = _workers[advance.account];
+        WorkerRecord storage worker = _workers[advance.account];
         // Of two draws on one headroom, the first to settle makes the other stale.
         require(advance.creditVersion == worker.creditVersion, StaleHeadroom(worker.creditVersion));
         check.checkSignatures(0, signatures);
@@ -105,7 +105,7 @@ abstract contract Credit is Coverage, Idempotency {
     /// @notice Reverts with the reason, if a worker cannot ask for an advance now. The worker can
     /// cure the last of them, `LimitNotCovered`, with `claimCover`.
     function checkCredit(address account) public view {
-        Worker storage worker = _employed(account);
+        WorkerRecord storage worker = _employed(account);
         require(!_isMoving, StillMoving());
         require(worker.limit.isInitialized(), NoCredit(account));
         if (_isBacked()) {
@@ -127,7 +127,7 @@ abstract contract Credit is Coverage, Idempotency {
     /// @notice The limit less what was drawn, in cents. Unset if the worker has no limit.
     /// `checkCredit` says whether any of it can be drawn.
     function creditOf(address account) public view returns (uint48 creditVersion, eint headroom) {
-        Worker storage worker = _workers[account];
+        WorkerRecord storage worker = _workers[account];
         return (worker.creditVersion, worker.advances == 0 ? worker.limit : worker.headroom);
     }
 
@@ -148,7 +148,7 @@ abstract contract Credit is Coverage, Idempotency {
 
     /// @dev In micro-dollars, for a fifth of the work of multiplying the draw. It builds on the
     /// advance before, so it is best effort, or the firm's quota could have to pay for that one.
-    function _drawn(Worker storage worker, eint owed) private returns (eint) {
+    function _drawn(WorkerRecord storage worker, eint owed) private returns (eint) {
         if (worker.advances == 0) return owed;
         Program memory p;
         Term growth = p.sub(p.load(owed), p.load(worker.owed));

@@ -1,9 +1,9 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {Program, eint} from "../Veil.sol";
+import {eint} from "../Veil.sol";
 import {Backing} from "./Backing.sol";
-import {WHOLE, Worker} from "./Types.sol";
+import {MovementKind, WHOLE, WorkerRecord} from "./Types.sol";
 
 /// @title How a debt of advances ends
 /// @notice A pay repays only the share of a debt that it is proved to cover, and the rest stays owed.
@@ -22,7 +22,7 @@ abstract contract Debts is Backing {
     }
 
     /// @dev Takes from a debt what `netRate` of `pay` is known to cover.
-    function _repay(Worker storage worker, eint pay, uint16 netRate, uint24 run)
+    function _repay(WorkerRecord storage worker, eint pay, uint16 netRate, uint24 run)
         internal
         returns (uint16 share, eint amount)
     {
@@ -37,7 +37,7 @@ abstract contract Debts is Backing {
     }
 
     /// @dev Undoes `_repay`. Nothing else has changed the debt since, as `_checkNoRepaymentDue` sees to.
-    function _restoreDebt(Worker storage worker, uint16 share) internal {
+    function _restoreDebt(WorkerRecord storage worker, uint16 share) internal {
         if (worker.advances == 0) (worker.advances, _debtors) = (1, _debtors + 1);
         worker.shareOwed += share;
         _voidRequests(worker);
@@ -45,20 +45,19 @@ abstract contract Debts is Backing {
 
     /// @dev An advance is a part of the next gross pay, handed out early. Now there will be none.
     function _chargeDebt(address account) internal {
-        Worker storage worker = _workers[account];
+        WorkerRecord storage worker = _workers[account];
         --_debtors;
         if (worker.shareOwed != WHOLE) {
             eint withheld = _shareOfDebt(worker, WHOLE - worker.shareOwed);
             emit InstalmentsReturned(account, withheld.allowReadForever(_readerOf(account)));
             if (_isBacked()) _payOut(_ownerOf(account), withheld);
         }
-        _setTreasury(_treasury.sub(worker.owed));
+        _moveTreasury(MovementKind.Debt, account, _treasury.sub(worker.owed));
         emit DebtCharged(account, worker.owed.allowReadForever(_officers.reader), _treasury);
     }
 
     /// @dev Cents times basis points are micro-dollars, so the parts add up exactly.
-    function _shareOfDebt(Worker storage worker, uint16 share) private returns (eint) {
-        Program memory p;
-        return p.runFor(p.mul(p.sub(p.load(worker.limit), p.load(worker.headroom)), share));
+    function _shareOfDebt(WorkerRecord storage worker, uint16 share) private returns (eint) {
+        return worker.limit.sub(worker.headroom).mul(share);
     }
 }

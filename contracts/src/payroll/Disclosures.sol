@@ -179,7 +179,7 @@ abstract contract Disclosures is Sums {
     }
 
     function _paidSums(address account, uint16 year) private returns (eint[] memory) {
-        require(_years[account][year].entries[0].run != 0, NotPaidInYear(account, year));
-        return _recallSums(account, year, new eint[](0));
+        require(_wasPaidIn(account, year), NotPaidInYear(account, year));
+        return _recallSums(account, year);
     }
 }

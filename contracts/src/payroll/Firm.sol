@@ -1,15 +1,19 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
+import {Module} from "../upgrades/Module.sol";
 import {Carried} from "./Carried.sol";
 import {Collecting} from "./Collecting.sol";
 import {Credit} from "./Credit.sol";
 import {Disclosures} from "./Disclosures.sol";
+import {EarlierSums} from "./EarlierSums.sol";
 import {Founding} from "./Founding.sol";
 import {Fundings} from "./Fundings.sol";
 import {Memos} from "./Memos.sol";
+import {Movements} from "./Movements.sol";
 import {Offices} from "./Offices.sol";
 import {Payments} from "./Payments.sol";
+import {Records} from "./Records.sol";
 import {Reissues} from "./Reissues.sol";
 import {Reserves} from "./Reserves.sol";
 import {Reversals} from "./Reversals.sol";
@@ -26,9 +30,12 @@ abstract contract Firm is
     Offices,
     Payments,
     Views,
+    Records,
+    EarlierSums,
     Secrets,
     Carried,
     Memos,
+    Movements,
     Credit,
     Fundings,
     Staffing,
@@ -43,43 +50,11 @@ abstract contract Firm is
     error UnknownFunction();
 }
 
-/// @title A part of a firm's code, which passes every call that it does not know to the next
-/// @dev The first module's code names all the others, so releasing it releases them at once.
-abstract contract Module {
-    address private immutable _next;
-
-    error UnknownFunction();
-
-    /// @param next The hash of the next module's creation code and argument, or zero for the last. The
-    /// same factory creates them all, with a salt of zero. So these hashes are the same on every network,
-    /// and a client needs only the first to know where all the code must be.
-    constructor(bytes32 next) {
-        bytes32 hash = keccak256(abi.encodePacked(hex"ff", msg.sender, bytes32(0), next));
-        _next = next == 0 ? address(0) : address(uint160(uint256(hash)));
-    }
-
-    fallback() external {
-        address next = _next;
-        require(next.code.length != 0, UnknownFunction());
-        assembly {
-            calldatacopy(0, 0, calldatasize())
-            let succeeded := delegatecall(gas(), next, 0, calldatasize(), 0, 0)
-            returndatacopy(0, 0, returndatasize())
-            if iszero(succeeded) { revert(0, returndatasize()) }
-            return(0, returndatasize())
-        }
-    }
-}
-
 contract FirmOffice is Founding, Offices, Module {
     constructor(bytes32 next) Module(next) {}
 }
 
-contract FirmPayments is Payments, Reversals, Module {
-    constructor(bytes32 next) Module(next) {}
-}
-
-contract FirmViews is Views, Secrets, Carried, Memos, Module {
+contract FirmPayments is Payments, Module {
     constructor(bytes32 next) Module(next) {}
 }
 
@@ -87,14 +62,26 @@ contract FirmMoney is Fundings, Module {
     constructor(bytes32 next) Module(next) {}
 }
 
+contract FirmReaders is Disclosures, Collecting, Module {
+    constructor(bytes32 next) Module(next) {}
+}
+
+contract FirmViews is Views, Secrets, Carried, Memos, Movements, Module {
+    constructor(bytes32 next) Module(next) {}
+}
+
+contract FirmRecords is Records, EarlierSums, Module {
+    constructor(bytes32 next) Module(next) {}
+}
+
 contract FirmStaff is Credit, Staffing, Reserves, Module {
     constructor(bytes32 next) Module(next) {}
 }
 
-contract FirmReaders is Disclosures, Reissues, Collecting, Module {
+contract FirmCorrections is Reversals, Module {
     constructor(bytes32 next) Module(next) {}
 }
 
-contract FirmKeys is WorkerKeys, Module {
+contract FirmKeys is Reissues, WorkerKeys, Module {
     constructor(bytes32 next) Module(next) {}
 }

@@ -8,7 +8,7 @@ import {Releases} from "../upgrades/Releases.sol";
 import {Upgradeable} from "../upgrades/Upgradeable.sol";
 import {Backing} from "./Backing.sol";
 import {PaidDays} from "./PaidDays.sol";
-import {Officers, PAYEES, Rates, WHOLE, Worker} from "./Types.sol";
+import {MovementKind, Officers, PAYEES, Rates, WHOLE, WorkerRecord} from "./Types.sol";
 
 /// @notice The part of the first release's Payroll that a move reads.
 interface IFirstPayroll {
@@ -78,13 +78,14 @@ abstract contract Founding is Backing, Upgradeable {
             // No proof that was made of the books may be finalized now.
             ++_fundingCount;
             _emptyTreasury();
+            _shareTables();
             emit TokenAdopted(token);
         }
         require(token == address(_token), OtherToken(address(_token)));
         eint cents;
         for (uint256 i; i < RESERVES_PER_CALL && _unreserved != 0; ++i) {
             address account = _members[--_unreserved];
-            Worker storage worker = _workers[account];
+            WorkerRecord storage worker = _workers[account];
             if (!worker.isEmployed || !worker.limit.isInitialized()) continue;
             _endedLimits[account] = eint.wrap(0);
             // Its limit was set since. A debt may come back to that reserve, which must not shrink.
@@ -165,8 +166,9 @@ abstract contract Founding is Backing, Upgradeable {
             (_move.predecessor, _isMoving) = (predecessor, true);
         }
         _backFromTheStart(releases, arguments);
-        Veil.connect(decryption);
+        Veil.connectForTables(decryption);
         Veil.nameSponsor(_officers.employer);
+        if (_isBacked()) _shareTables();
         _zero = Veil.asEint(0).allowThis();
         _yearZero = _zero.neg().allowThis();
         _runZero = _yearZero.neg().allowThis();
@@ -207,7 +209,9 @@ abstract contract Founding is Backing, Upgradeable {
     }
 
     function _emptyTreasury() private {
-        _setTreasury(_runZero.neg());
+        MovementKind kind =
+            _treasury.isInitialized() ? MovementKind.Correction : MovementKind.Founded;
+        _moveTreasury(kind, address(0), _runZero.neg());
     }
 
     /// @dev So all of a run has one year and one set of rates, and so has its reversal. Runs whose

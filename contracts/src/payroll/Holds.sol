@@ -66,7 +66,8 @@ abstract contract Holds is State {
         if (held.length != 0) revert RunHeld(held[0]);
         // Whoever could start the hour again need not keep to it.
         bool isInTime = block.timestamp <= _wantedAt + REQUEST_LIFETIME;
-        require(isInTime || _rolesOf(_sender()) != 0, FundingExpired());
+        uint256 roles = _hasEarlierReader() ? OFFICERS : INSIDERS;
+        require(isInTime || _rolesOf(_sender()) & roles != 0, FundingExpired());
         _checkWithdrawal();
     }
 
@@ -79,7 +80,7 @@ abstract contract Holds is State {
         if (block.timestamp <= _releasedUntil && _releaseMark == mark) return held;
         held = new uint24[](_runCount - _fundedRuns);
         for (uint24 run = _fundedRuns + 1; run <= _runCount; ++run) {
-            bool isHeld = !_holds[run].isFree || _holds[run].mark != mark;
+            bool isHeld = !_isFree(run) || _holds[run].mark != mark;
             if (isHeld && _runs[run].payments != 0) held[count++] = run;
         }
         assembly ("memory-safe") {

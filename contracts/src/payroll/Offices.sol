@@ -4,12 +4,13 @@ pragma solidity ^0.8.28;
 import {Signatures} from "../lib/Signatures.sol";
 import {Typos} from "../lib/Typos.sol";
 import {Approvals} from "./Approvals.sol";
+import {Revivals} from "./Revivals.sol";
 import {Officers} from "./Types.sol";
 
 /// @title Changing a firm's officers and its reader, also after a key is lost
 /// @notice A new reader is granted the treasury and the firm's secret, and can ask for the rest. An old
 /// one keeps what it was granted. Every change voids the approvals that are on their way.
-abstract contract Offices is Approvals {
+abstract contract Offices is Approvals, Revivals {
     bytes32 private constant OFFICE_TYPE = keccak256(
         "PayrollOffice(address employer,address approver,address reader,uint64 termsVersion)"
     );
@@ -56,8 +57,11 @@ abstract contract Offices is Approvals {
         _voidRelayed();
         takesTokens = takesTokens && officer == _officers.employer;
         _waitingSpares[officer] = Spare(spare, takesTokens);
-        bool isNew = spare != address(0) && spare != _spares[officer].key;
-        if (!isNew || _officers.approver == address(0)) _confirmSpare(officer);
+        _officerNamings[officer].opensAt = 0;
+        bool isSettled = spare == _spares[officer].key && !doubtOfSpare(officer).predatesRestore;
+        if (isSettled || spare == address(0) || _officers.approver == address(0)) {
+            _confirmSpare(officer);
+        }
     }
 
     /// @notice Agrees to the spare that the caller's fellow officer has named.
@@ -68,11 +72,12 @@ abstract contract Offices is Approvals {
         _confirmSpare(other);
     }
 
-    /// @notice Puts the caller in the place of the officer who named it.
+    /// @notice Puts the caller in the place of the officer who named it, or announces that (`Revivals`).
     /// @param reader The firm's from now on. An approver's spare has no say in that.
     function takeOver(address officer, address reader) external {
         (Spare memory spare, Officers memory next) = (_spares[officer], _officers);
         require(Typos.means(spare.key, _sender()), NotTheSpare(_sender()));
+        if (!_servesNotice(_officerNamings[officer], _runCount)) return;
         if (officer == next.approver) {
             require(!_hasEarlierReader(), ReaderOutdated());
             next.approver = _sender();
@@ -102,9 +107,15 @@ abstract contract Offices is Approvals {
         return (_spares[officer].key, _waitingSpares[officer].key);
     }
 
+    /// @notice Only both officers' keys begin a run, so each new one ends an announcement.
+    function doubtOfSpare(address officer) public view returns (Doubt memory doubt) {
+        if (_spares[officer].key != address(0)) return _doubt(_officerNamings[officer], _runCount);
+    }
+
     function _confirmSpare(address officer) private {
         Spare memory spare = _spares[officer] = _waitingSpares[officer];
         delete _waitingSpares[officer];
+        _renew(_officerNamings[officer]);
         emit SpareNamed(officer, spare.key, spare.takesTokens);
     }
 

@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {Worker} from "./Types.sol";
+import {WorkerRecord} from "./Types.sol";
 
 /// @title The days that a worker was paid for
 /// @notice They are those from `paidFrom` up to, and not with, `paidUntil`, less any that are marked
@@ -10,7 +10,7 @@ import {Worker} from "./Types.sol";
 library PaidDays {
     /// @notice How many of these days are paid.
     function count(
-        Worker storage worker,
+        WorkerRecord storage worker,
         mapping(uint256 => uint256) storage unpaid,
         uint256 from,
         uint256 until
@@ -25,7 +25,7 @@ library PaidDays {
     }
 
     function add(
-        Worker storage worker,
+        WorkerRecord storage worker,
         mapping(uint256 => uint256) storage unpaid,
         uint16 from,
         uint16 until

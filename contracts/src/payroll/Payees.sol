@@ -2,8 +2,9 @@
 pragma solidity ^0.8.28;
 
 import {eint} from "../Veil.sol";
+import {Tables} from "../lib/Tables.sol";
 import {Backing} from "./Backing.sol";
-import {PAYEES, Rates, WITHHOLDINGS} from "./Types.sol";
+import {PAYEES, POOLED, SHARES, WAITING, WITHHOLDINGS} from "./Types.sol";
 
 /// @title Crediting what was withheld, without showing a payee one worker's pay
 /// @notice The rates are public, so a payee can work out the gross behind its credit. Each funding sets
@@ -37,58 +38,42 @@ abstract contract Payees is Backing {
         }
     }
 
-    /// @dev What each payee may be credited with this funding, or unset if that adds nothing.
-    function _shares(Funding memory funding) internal returns (eint[PAYEES] memory shares) {
-        shares = _sharesOf(funding.regular, funding.itemised);
-        for (uint256 i; i < PAYEES; ++i) {
-            if (!shares[i].isInitialized() || funding.linesApart >> i & 1 == 1) continue;
-            shares[i] = _plus(_pools[_payees[i]].lines[i], shares[i]);
-        }
-    }
-
     /// @dev The runs that it is for must still be due.
-    function _remit(Funding memory funding) internal {
+    function _remit(Funding storage funding, eint[] memory results) internal {
         if (_hasEarlierReader()) _payEmployerInReadersPlace();
         // Or a share that is set aside now would not wait at all.
         for (uint256 i; i < WITHHOLDINGS; ++i) {
             _payOverdue(_payees[i]);
         }
-        eint[PAYEES] memory shares = _shares(funding);
-        eint[PAYEES] memory waiting = _sharesOf(funding.waitingRegular, funding.waitingItemised);
         bool isSummed = _paysSeveralOrAll();
+        eint[PAYEES] memory credits;
+        address[PAYEES] memory payees;
         for (uint256 i; i < PAYEES; ++i) {
-            (eint share, eint rest, address payee) = (shares[i], waiting[i], _payees[i]);
+            (eint share, eint rest) = (results[SHARES + i], eint.wrap(0));
             if (!share.isInitialized()) continue;
+            if (i < WITHHOLDINGS) rest = results[WAITING + i];
+            address payee = _payees[i];
+            eint pool = _poolOf(payee, i);
             bool isLone = !rest.isInitialized() && funding.linesApart >> i & 1 == 1;
-            if (rest.isInitialized()) rest = _plus(_pools[payee].lines[i], rest);
-            else if (isLone) rest = _pools[payee].lines[i];
+            if (rest.isInitialized()) {
+                rest = _plus(pool, rest);
+            } else if (isLone) {
+                rest = pool;
+            } else if (pool.isInitialized()) {
+                // The payee may have changed since the request, or have had what was overdue.
+                share = _isSame(pool, funding.pools[i]) ? results[POOLED + i] : pool.add(share);
+            }
             // A garnishment or another deduction is no share of the gross, and so shows nothing of it.
             if (i >= WITHHOLDINGS || payee == _officers.employer) {
                 (share, rest) = (_plus(rest, share), eint.wrap(0));
             } else if (isLone || !isSummed) {
                 (share, rest) = (eint.wrap(0), _plus(rest, share));
             }
-            if (share.isInitialized()) _payOut(payee, share);
+            if (share.isInitialized()) (payees[i], credits[i]) = (payee, _lend(share));
             if (rest.isInitialized()) _setAside(_pools[payee], i, rest);
             else _clear(_pools[payee], i);
         }
-    }
-
-    function _plus(eint sum, eint part) internal returns (eint) {
-        return sum.isInitialized() ? sum.add(part) : part;
-    }
-
-    /// @dev The rates cannot change while a payment is due.
-    function _sharesOf(eint regular, eint[] memory itemised)
-        private
-        returns (eint[PAYEES] memory shares)
-    {
-        Rates memory r = _rates;
-        uint16[PAYEES] memory rates = [r.federal, r.state, r.social, r.retirement, 0, 0];
-        for (uint256 i; i < PAYEES; ++i) {
-            if (regular.isInitialized() && rates[i] != 0) shares[i] = regular.mul(rates[i]);
-            if (i < itemised.length) shares[i] = _plus(shares[i], itemised[i]);
-        }
+        _token.creditAll(payees, credits);
     }
 
     function _payOverdue(address payee) private returns (bool hasPaid) {
@@ -103,7 +88,7 @@ abstract contract Payees is Backing {
     }
 
     function _setAside(Pool storage pool, uint256 line, eint sum) private {
-        pool.lines[line] = sum.allowThis();
+        pool.lines[line] = Tables.isInTable(eint.unwrap(sum)) ? sum : sum.allowThis();
         if (pool.opensAt[line] == 0) pool.opensAt[line] = uint40(block.timestamp + MAX_WAIT);
     }
 

@@ -1,115 +1,151 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {Veil, eint} from "../Veil.sol";
-import {Reads} from "../lib/Reads.sol";
+import {Results, eint} from "../Veil.sol";
 import {Restores} from "../lib/Restores.sol";
+import {Table} from "../lib/Tables.sol";
 import {Bindings} from "./Bindings.sol";
+import {Bookkeeping} from "./Bookkeeping.sol";
 import {Debts} from "./Debts.sol";
 import {IFirstPayroll} from "./Founding.sol";
 import {PaidDays} from "./PaidDays.sol";
-import {Posting} from "./Posting.sol";
-import {Recipes} from "./Recipe.sol";
-import {Replay} from "./Replay.sol";
+import {Requests} from "./Requests.sol";
 import {
     AMOUNT_LIMBS,
-    BALANCE,
-    Entry,
+    PAYEES,
     Period,
-    Run,
-    SUMS,
-    TREASURY,
+    Rates,
+    Request,
+    RunRecord,
     WHOLE,
-    Worker,
+    WITHHOLDINGS,
+    WorkerRecord,
     Year
 } from "./Types.sol";
 
 /// @title Paying workers
 /// @notice No sum can outgrow its bound in a firm's life: a payment's net has a bound under 2^20, so a
-/// run's totals hold a million workers, and a worker's balance a million payments, or 32,768 with a token.
-abstract contract Payments is Posting, Debts {
+/// run's totals hold a million workers, and a worker's balance 250,000 payments, or 25,000 with a token.
+abstract contract Payments is Bookkeeping, Requests, Debts {
+    struct Batch {
+        Period period;
+        /// @dev It decides the tax year, which must be the firm's present one. Zero leaves it open.
+        uint16 payDate;
+        uint32 label;
+        bool isItemised;
+        /// @dev No funding makes its run paid until an officer has released it.
+        bool isHeld;
+        address[] accounts;
+        /// @dev For each worker the bonus, or `Recipes.ITEMISED_INPUTS`, under one proof for
+        /// `Bindings.batch`. If that fails they are zeros, and nothing is funded until they are reversed.
+        bytes inputs;
+        /// @dev Such as the hours and the rate, encrypted under the secret of the worker's profile.
+        /// Like the next, none or one for each worker.
+        bytes[] notes;
+        /// @dev Inputs of their own for `Bindings.pay`, or empty, which add to the itemised nets. Only
+        /// these repay a debt, since only their handles are known early enough for `claimCover`.
+        bytes[] nets;
+    }
+
     uint256 private constant MAX_DAYS = 366;
     /// @dev A backed firm's funding adds them all up, in one transaction.
     uint256 private constant MAX_DUE_RUNS = 32;
 
-    /// @param index Among the worker's entries of the run's year.
-    /// @param previousPaidAt The block of the worker's `Paid` or `Reversed` before this one, or 0.
-    /// A client follows these back, and never has to search the ledger.
-    event Paid(
-        uint24 indexed run,
-        address indexed account,
-        uint16 index,
-        uint40 previousPaidAt,
-        eint[] payslip,
-        bytes note
-    );
     event Skipped(address indexed account);
 
     error InvalidPeriod();
     error YearNotStarted(uint16 current);
+    error PayDateOutsideYear(uint16 current);
     error PaidByPredecessor(uint16 firstDay);
     error PaidForSomeDays(address account);
     error TooManyRunsDue();
 
     /// @notice Makes payments for a period. They are due until the firm has funded them.
     /// Whoever is paid for all of the period is skipped, so paying a file again is always safe.
-    /// @dev The firm's reader is granted the inputs, for the register, in lists that each hold as many
-    /// whole payments as fit.
-    function pay(Period calldata period, bool isItemised, uint32 label, Payment[] calldata payments)
+    function pay(Batch calldata batch) external approved {
+        (Sheet memory sheet, Streak memory streak) = _fill(batch);
+        if (sheet.rows == 0) return;
+        _closeSheet(sheet);
+        _streak = streak;
+    }
+
+    /// @notice The same, and `requestFunding` in the same table. That saves a transaction and its wait.
+    /// @dev A witness that met other figures would publish a difference. So the funding is requested
+    /// only if the approval's batches, all of them, are all that has changed the treasury.
+    function payAndRequestFunding(Batch calldata batch, Request calldata request)
         external
         approved
     {
-        _payAll(period, isItemised, label, payments);
-    }
-
-    /// @notice The same, and no funding makes these payments paid until an officer has released them.
-    function payHeld(
-        Period calldata period,
-        bool isItemised,
-        uint32 label,
-        Payment[] calldata payments
-    ) external approved {
-        uint24 run = _payAll(period, isItemised, label, payments);
-        if (run != 0) _holds[run].isFree = false;
-    }
-
-    /// @dev Gives the run, or 0 if everybody was skipped.
-    function _payAll(
-        Period calldata period,
-        bool isItemised,
-        uint32 label,
-        Payment[] calldata payments
-    ) private returns (uint24) {
-        _checkBatch(payments.length);
-        _checkPeriod(period);
-        Batch memory batch;
-        (batch.period, batch.isItemised) = (period, isItemised);
-        eint[] memory inputs;
-        uint32 paid;
-        for (uint256 i; i < payments.length; ++i) {
-            if (!_claimPeriod(batch.period, payments[i].account)) {
-                emit Skipped(payments[i].account);
-                continue;
-            }
-            if (paid == 0) {
-                _openBatch(batch, label);
-                inputs = new eint[](payments.length * batch.recipe.inputs.length);
-            }
-            _payInPlace(batch, payments[i], inputs, paid++);
+        (Sheet memory sheet, Streak memory streak) = _fill(batch);
+        if (sheet.rows == 0) return;
+        Proof memory proof;
+        proof.draft = sheet.recipe.draft;
+        _takeWitnesses(proof, request.widths);
+        bool isAsked = _isSame(streak.basis, request.basis) && streak.payments == request.payments;
+        if (isAsked) {
+            _findDue(proof, sheet.run, sheet.recipe.books, sheet.recipe.lost);
+            isAsked = keccak256(_widthsOf(proof, request.isInParts)) == keccak256(request.widths);
         }
-        if (paid == 0) return 0;
-        _showInputs(inputs, paid, batch.recipe.inputs.length);
-        _closeBatch(batch, _runs[batch.run].payments + paid);
-        if (_officers.approver != address(0)) _progress[_approval].run = batch.run;
-        return batch.run;
+        if (isAsked) _prove(proof, request.isInParts, request.linesApart);
+        Results memory results = _closeSheet(sheet);
+        if (isAsked) _request(proof, results);
     }
 
-    function _checkPeriod(Period calldata period) private view {
+    /// @return sheet It has no rows if everybody was skipped.
+    /// @return streak As it will be with this batch.
+    function _fill(Batch calldata batch)
+        private
+        returns (Sheet memory sheet, Streak memory streak)
+    {
+        _check(batch);
+        (Period memory period, uint256 skipped, uint32 rows) = (batch.period, 0, 0);
+        for (uint256 i; i < batch.accounts.length; ++i) {
+            if (_claimPeriod(period, batch.accounts[i])) {
+                ++rows;
+            } else {
+                skipped |= 1 << i;
+                emit Skipped(batch.accounts[i]);
+            }
+        }
+        if (rows == 0) return (sheet, streak);
+
+        streak = _extendStreak(rows);
+        _openSheet(sheet, _runFor(batch), rows, eint.wrap(0));
+        Table memory table = sheet.recipe.draft.table;
+        (table.inputs, table.skipped) = (batch.inputs, skipped);
+        table.sender = Bindings.batch(period, batch.accounts);
+        if (batch.notes.length != 0) table.notes = new bytes[](rows);
+        for (uint256 i; i < batch.accounts.length; ++i) {
+            if (skipped >> i & 1 == 1) continue;
+            if (batch.notes.length != 0) {
+                require(batch.notes[i].length <= MAX_NOTE_SIZE, TextTooLong());
+                table.notes[sheet.rows] = batch.notes[i];
+            }
+            _pay(sheet, batch, i);
+        }
+        if (batch.isHeld) _hold(sheet.run);
+        if (_officers.approver != address(0)) _progress[_approval].run = sheet.run;
+    }
+
+    function _check(Batch calldata batch) private view {
+        (Period calldata period, uint256 size) = (batch.period, batch.accounts.length);
+        _checkBatch(size);
+        require(batch.notes.length == 0 || batch.notes.length == size, LengthMismatch());
+        require(
+            batch.nets.length == 0 || batch.isItemised && batch.nets.length == size,
+            LengthMismatch()
+        );
         require(!_isMoving, StillMoving());
         require(
             period.first <= period.last && period.last - period.first < MAX_DAYS, InvalidPeriod()
         );
-        require(period.first < PaidDays.newYear(uint256(_year) + 1), YearNotStarted(_year));
+        uint256 nextYear = PaidDays.newYear(uint256(_year) + 1);
+        if (batch.payDate == 0) {
+            require(period.first < nextYear, YearNotStarted(_year));
+        } else {
+            bool isInYear = PaidDays.newYear(_year) <= batch.payDate && batch.payDate < nextYear;
+            require(isInYear, PayDateOutsideYear(_year));
+        }
         require(period.offCycle != 0 || period.first >= _firstDay, PaidByPredecessor(_firstDay));
     }
 
@@ -119,7 +155,11 @@ abstract contract Payments is Posting, Debts {
             if (_isPaidOffCycle[account][period.offCycle]) return false;
             return _isPaidOffCycle[account][period.offCycle] = true;
         }
-        (Worker storage worker, uint16 until) = (_workers[account], period.last + 1);
+        (WorkerRecord storage worker, uint16 until) = (_workers[account], period.last + 1);
+        if (worker.paidUntil == period.first && period.first != 0) {
+            worker.paidUntil = until;
+            return true;
+        }
         uint256 paid = PaidDays.count(worker, _unpaidDays[account], period.first, until);
         if (paid == until - period.first) return false;
         require(paid == 0, PaidForSomeDays(account));
@@ -127,112 +167,70 @@ abstract contract Payments is Posting, Debts {
         return true;
     }
 
-    /// @dev A run that is funded takes no more payments, so the period then gets another.
-    function _openBatch(Batch memory batch, uint32 label) private {
-        batch.recipe = batch.isItemised ? Recipes.itemised(false) : Recipes.regular(_rates, false);
-        Period memory period = batch.period;
+    function _extendStreak(uint32 rows) private view returns (Streak memory streak) {
+        // forge-lint: disable-next-line(unsafe-typecast)
+        (bytes25 approval, bytes23 origin) = (bytes25(_approval), bytes23(eint.unwrap(_treasury)));
+        bool goesOn = _streak.approval == approval && _streak.lastBatch == _batchCount
+            && _batches[_batchCount].table == origin;
+        return goesOn
+            ? Streak(_streak.basis, approval, _batchCount + 1, _streak.payments + rows)
+            : Streak(_treasury, approval, _batchCount + 1, rows);
+    }
+
+    /// @dev A run that is funded takes no more payments, so the period then gets another. So does
+    /// another pay date.
+    function _runFor(Batch calldata batch) private returns (uint24 number) {
+        Period calldata period = batch.period;
         mapping(bool => uint24) storage latest = _latestRunOf[Bindings.key(period)];
-        if ((batch.run = latest[batch.isItemised]) > _fundedRuns) {
-            batch.books = _recallBooks(batch.run);
-        } else {
-            require(_runCount - _fundedRuns < MAX_DUE_RUNS || !_isBacked(), TooManyRunsDue());
-            // A wallet may have been created at a payee's address since it was named.
-            if (_isBacked()) _checkPayees();
-            Run storage run = _runs[batch.run = latest[batch.isItemised] = ++_runCount];
-            run.rates = _rates;
-            _holds[batch.run] = Hold(true, Restores.mark(), false);
-            if (label == 0 && _move.predecessor != address(0)) {
-                // A firm's numbers go on from those that it had before it moved.
-                label = uint32(uint256(IFirstPayroll(_move.predecessor).latestRun()) + batch.run);
-            }
-            (run.year, run.isItemised, run.label) = (_year, batch.isItemised, label);
-            (run.first, run.last, run.offCycle) = (period.first, period.last, period.offCycle);
-            batch.books = _repeat(_runZero, batch.recipe.books.length);
-        }
-        batch.books[TREASURY] = _treasury;
-    }
+        number = latest[batch.isItemised];
+        if (number > _fundedRuns && _runs[number].payDate == batch.payDate) return number;
 
-    /// @dev Memory costs its square, so each payment takes the place of the one before. The recipe is
-    /// left with inputs and results that are gone, and the next payment replaces both before any use.
-    function _payInPlace(
-        Batch memory batch,
-        Payment calldata payment,
-        eint[] memory inputs,
-        uint256 position
-    ) private {
-        uint256 free;
-        assembly ("memory-safe") {
-            free := mload(0x40)
+        require(_runCount - _fundedRuns < MAX_DUE_RUNS || !_isBacked(), TooManyRunsDue());
+        // A wallet may have been created at a payee's address since it was named.
+        if (_isBacked()) _checkPayees(batch.isItemised ? PAYEES : WITHHOLDINGS);
+        RunRecord storage run = _runs[number = latest[batch.isItemised] = ++_runCount];
+        uint32 label = batch.label;
+        if (label == 0 && _move.predecessor != address(0)) {
+            // A firm's numbers go on from those that it had before it moved.
+            label = uint32(uint256(IFirstPayroll(_move.predecessor).latestRun()) + number);
         }
-        _pay(batch, payment);
-        uint256 count = batch.recipe.inputs.length;
-        for (uint256 i; i < count; ++i) {
-            inputs[position * count + i] = batch.recipe.program.valueOf(batch.recipe.inputs[i]);
-        }
-        assembly ("memory-safe") {
-            mstore(0x40, free)
-        }
-    }
-
-    function _pay(Batch memory batch, Payment calldata payment) private {
-        Worker storage worker = _employed(payment.account);
-        eint[] memory sums = _takeSums(worker, payment);
-        (Year storage record, uint16 index) = (_years[payment.account][_year], worker.entries++);
-        Entry storage entry = record.entries[index];
-        entry.run = batch.run;
-        if (!batch.isItemised && batch.period.offCycle == 0) entry.salary = worker.salaries;
-        if (worker.advances != 0) {
-            (entry.share, record.repayments[index]) = _withhold(batch, payment);
-        }
-
-        bool storesSums =
-            batch.isItemised || index - record.summed >= _mostUnsummed(payment.account);
-        sums = _post(batch, payment, _termsOf(payment.account, record, index), sums, storesSums);
-        entry.inputs = _digestOfInputs(batch.recipe);
-        emit Paid(batch.run, payment.account, index, worker.paidAt, sums, payment.note);
-        (worker.paidAt, worker.sponsoredRequests) = (uint40(block.number), 0);
+        Rates storage r = _rates;
+        run.rates =
+            uint64(r.federal) << 48 | uint64(r.state) << 32 | uint64(r.social) << 16 | r.retirement;
+        (run.year, run.isItemised, run.label, run.isFree) = (_year, batch.isItemised, label, true);
+        (run.first, run.last, run.payDate) = (period.first, period.last, batch.payDate);
+        run.offCycle = period.offCycle;
+        uint64 mark = Restores.mark();
+        if (mark != 0) _holds[number].mark = mark;
     }
 
     /// @dev A bonus covers nothing, so regular pay without a salary repays nothing.
-    function _withhold(Batch memory batch, Payment calldata payment)
-        private
-        returns (uint16 share, eint amount)
-    {
-        Worker storage worker = _workers[payment.account];
-        if (batch.isItemised) {
-            address sender = Bindings.pay(batch.period, payment.account);
-            eint net = Replay.input(payment.inputs[0], AMOUNT_LIMBS, sender);
-            return _repay(worker, net, WHOLE, batch.run);
+    function _pay(Sheet memory sheet, Batch calldata batch, uint256 position) private {
+        address account = batch.accounts[position];
+        WorkerRecord storage worker = _employed(account);
+        (uint16 salary, uint256 row, eint base) = (0, sheet.rows, eint.wrap(0));
+        if (!sheet.isItemised) {
+            if (batch.period.offCycle == 0) base = _salaries[account][salary = worker.salaries];
+        } else if (batch.nets.length != 0 && batch.nets[position].length != 0) {
+            base = _input(batch.nets[position], AMOUNT_LIMBS, Bindings.pay(batch.period, account));
         }
-        if (batch.period.offCycle == 0) {
-            return _repay(worker, _salaryOf(payment.account), _netRate(), batch.run);
-        }
+        _addRow(sheet, account, salary);
+        uint16 index = sheet.indexes[row] = worker.entries++;
+        worker.sponsoredRequests = 0;
+        _setTerms(
+            sheet, row, base, worker.advances == 0 ? eint.wrap(0) : _withhold(sheet, row, base)
+        );
+
+        uint256 turn = index + _markOffset(account);
+        if (turn % MARK_EVERY == 0) _years[account][_year].marks[turn / MARK_EVERY] = worker.place;
     }
 
-    /// @dev What a payment adds to. It moves the worker into the present year.
-    function _takeSums(Worker storage worker, Payment calldata payment)
-        private
-        returns (eint[] memory sums)
-    {
-        eint balance = _zero;
-        if (worker.year != 0) {
-            sums = _recallSums(payment.account, worker.year, payment.sums);
-            if (_isBacked() && _isAllPaid(payment.account)) {
-                _keepFunded(payment.account, sums[BALANCE]);
-            }
-            if (worker.year == _year) return sums;
-            _years[payment.account][_year].sums[BALANCE] = balance = sums[BALANCE];
-        }
-        sums = _repeat(_yearZero, SUMS);
-        sums[BALANCE] = balance;
-        (worker.year, worker.entries) = (_year, 0);
-    }
-
-    function _showInputs(eint[] memory inputs, uint256 payments, uint256 each) private {
-        (uint256 end, uint256 most) = (payments * each, Reads.MAX_HANDLES / each * each);
-        for (uint256 start; start < end; start += most) {
-            uint256 count = end - start < most ? end - start : most;
-            Veil.allowReadForever(_slice(inputs, start, count), _officers.reader);
-        }
+    function _withhold(Sheet memory sheet, uint256 row, eint base) private returns (eint amount) {
+        (address account, uint16 share) = (sheet.accounts[row], 0);
+        uint16 netRate = sheet.isItemised ? WHOLE : _netRate();
+        (share, amount) = _repay(_workers[account], base, netRate, sheet.run);
+        if (share == 0) return amount;
+        Year storage record = _years[account][_year];
+        (record.shares[sheet.indexes[row]], record.repayments[sheet.indexes[row]]) = (share, amount);
     }
 }

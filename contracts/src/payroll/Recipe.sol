@@ -1,12 +1,10 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {Program, Term} from "../Veil.sol";
+import {Term, eint} from "../Veil.sol";
+import {Draft} from "../lib/Drafts.sol";
 import {
-    AMOUNTS,
     AMOUNT_LIMBS,
-    BALANCE,
-    BONUSES,
     BOOKS,
     EXTRAS,
     GROSS,
@@ -17,139 +15,188 @@ import {
     TREASURY
 } from "./Types.sol";
 
-/// @notice The programs of a payment. They are built once for a batch, and run for each worker.
-/// @dev The run's books are a program of their own. Otherwise each worker's sums would carry the
-/// best-effort debt of all who were paid before it, and a firm over its quota could never catch up.
+/// @notice A table of payments while it is written, and the steps that others refer to.
 struct Recipe {
-    Program program;
-    Term[] inputs;
-    /// @dev Where the code names the sender of each input.
-    uint256[] senders;
-    Term[] salaryAndRepayment;
-    Term[] sumsBefore;
-    Term[] payslip;
-    /// @dev What the payment adds to each of the books, or takes from the treasury. Then its net.
+    Draft draft;
+    /// @dev It runs a payment again, with its inputs as columns, and subtracts it from all sums.
+    bool reverses;
+    /// @dev After a repayment.
+    Term net;
+    Term balance;
+    /// @dev What a row adds to each of the books, or takes from the treasury.
     Term[] postings;
-    Program booking;
-    Term[] posted;
-    Term[] booksBefore;
     Term[] books;
+    Term lost;
 }
 
 /// @title The operations of a payment
+/// @notice A row's columns are what it pays beside its inputs, the repayment, the worker's sums, and
+/// in a reversal, the inputs. The first is the salary, or an itemised net that stands alone.
+/// @dev Stored tables are read through `Layouts`, so the order of kept steps can never change.
 library Recipes {
     /// @notice In cents: the net, the four withholdings, garnishments, other deductions, reimbursements,
     /// and how much of the gross is a bonus. The net is before reimbursements and before an advance is repaid.
     uint256 internal constant ITEMISED_INPUTS = 9;
     /// @notice An itemised bonus comes raised by this, since recovering an earlier one makes it negative.
     uint64 internal constant BONUS_OFFSET = 2 ** 31;
+    uint256 internal constant FIRST_SUM = 2;
 
+    uint256 private constant PAY = 0;
+    uint256 private constant REPAYMENT = 1;
     uint256 private constant REIMBURSEMENT = 7;
 
-    /// @notice The 27 operations of salary and bonus at the firm's rates. Its one input is the bonus.
-    function regular(Rates memory rates, bool reverses)
-        internal
-        view
-        returns (Recipe memory recipe)
-    {
-        _begin(recipe, 1, 0);
-        (Program memory p, Term[] memory postings) = (recipe.program, recipe.postings);
-        Term cents = p.add(recipe.salaryAndRepayment[0], recipe.inputs[0]);
+    function columns(bool isItemised, bool reverses) internal pure returns (uint256 count) {
+        count = FIRST_SUM + (isItemised ? SUMS + EXTRAS : SUMS);
+        if (reverses) count += isItemised ? ITEMISED_INPUTS : 1;
+    }
+
+    /// @notice Salary and bonus at the firm's rates. With the books, that is 27 operations.
+    function regular(Recipe memory recipe, Rates memory rates, eint zero) internal pure {
+        (Draft memory t, Term[] memory postings) = (recipe.draft, new Term[](BOOKS));
+        Term bonus = _input(recipe, FIRST_SUM + SUMS, zero);
+        Term cents = t.add(t.column(PAY), bonus);
         uint16[5] memory factors =
             [MICROS_PER_CENT, rates.federal, rates.state, rates.social, rates.retirement];
         for (uint256 i; i < factors.length; ++i) {
-            postings[i] = p.mul(cents, factors[i]);
+            postings[i] = _show(t, t.mul(cents, factors[i]));
         }
-        Term tax = p.add(p.add(postings[1], postings[2]), postings[3]);
-        postings[NET] = p.sub(p.sub(postings[GROSS], tax), postings[4]);
+        Term tax = t.add(t.add(postings[1], postings[2]), postings[3]);
+        postings[NET] = t.sub(t.sub(postings[GROSS], tax), postings[4]);
         postings[TREASURY] = postings[GROSS];
-        _finish(recipe, recipe.inputs[0], reverses);
+        _register(t, _show(t, bonus));
+        _sum(recipe, postings, bonus);
     }
 
     /// @notice A payment whose figures the firm's own payroll system has worked out. Each is unsigned,
     /// and the gross is their sum. Were the net a difference, an employer could mint money with it.
-    function itemised(bool reverses) internal view returns (Recipe memory recipe) {
-        _begin(recipe, ITEMISED_INPUTS, EXTRAS);
-        (Program memory p, Term[] memory postings) = (recipe.program, recipe.postings);
-        Term net = p.mul(recipe.inputs[0], MICROS_PER_CENT);
-        Term gross = net;
-        Term line;
-        for (uint256 i = 1; i <= REIMBURSEMENT; ++i) {
-            line = postings[i < NET ? i : BOOKS + i - NET] = p.mul(
-                recipe.inputs[i], MICROS_PER_CENT
-            );
-            if (i != REIMBURSEMENT) gross = p.add(gross, line);
+    function itemised(Recipe memory recipe, eint zero) internal pure {
+        (Draft memory t, Term[] memory postings) = (recipe.draft, new Term[](BOOKS + EXTRAS));
+        Term[ITEMISED_INPUTS] memory inputs;
+        for (uint256 i; i < inputs.length; ++i) {
+            inputs[i] = _input(recipe, FIRST_SUM + SUMS + EXTRAS + i, zero);
+            if (i != 0) _register(t, inputs[i]);
         }
-        postings[GROSS] = gross;
-        postings[NET] = p.add(net, line);
-        postings[TREASURY] = p.add(gross, line);
-        _finish(recipe, p.sub(recipe.inputs[8], p.asEint(BONUS_OFFSET)), reverses);
+        Term net = t.mul(_register(t, t.add(inputs[0], t.column(PAY))), MICROS_PER_CENT);
+        for (uint256 i = 1; i <= REIMBURSEMENT; ++i) {
+            postings[_lineOf(i)] = _show(t, t.mul(inputs[i], MICROS_PER_CENT));
+        }
+        Term gross = net;
+        for (uint256 i = 1; i < REIMBURSEMENT; ++i) {
+            gross = t.add(gross, postings[_lineOf(i)]);
+        }
+        postings[GROSS] = _show(t, gross);
+        postings[NET] = t.add(net, postings[_lineOf(REIMBURSEMENT)]);
+        postings[TREASURY] = t.add(gross, postings[_lineOf(REIMBURSEMENT)]);
+        _sum(recipe, postings, _show(t, t.sub(inputs[8], t.asEint(BONUS_OFFSET))));
     }
 
-    /// @notice Gives a recipe one worker's inputs.
-    function bindInputs(Recipe memory recipe, bytes[] calldata inputs, address sender)
+    /// @notice Sums the rows, and posts that once to the run's books. Those get the net before
+    /// repayment: the employer knows every gross pay, so a total after it would show the debts.
+    /// @param lost How many due payments have a proof that failed.
+    /// @param refused For a reversal, whether its payment is one of them.
+    function book(Recipe memory recipe, eint[] memory books, eint lost, eint refused)
         internal
         pure
     {
-        for (uint256 i; i < inputs.length; ++i) {
-            recipe.program.bindInput(i, inputs[i]);
-            recipe.program.bindSender(recipe.senders[i], sender);
-        }
-    }
-
-    function _begin(Recipe memory recipe, uint256 inputs, uint256 extras) private view {
-        Program memory p = recipe.program;
-        recipe.salaryAndRepayment = p.parameters(2);
-        recipe.sumsBefore = p.parameters(SUMS + extras);
-        recipe.payslip = new Term[](AMOUNTS + SUMS + 1 + 2 * extras);
-        recipe.postings = new Term[](BOOKS + extras + 1);
-        recipe.books = new Term[](BOOKS + extras);
-        (recipe.inputs, recipe.senders) = (new Term[](inputs), new uint256[](inputs));
-        for (uint256 i; i < inputs; ++i) {
-            recipe.inputs[i] = p.fromExternal("", AMOUNT_LIMBS);
-            recipe.senders[i] = p.code.length;
-        }
-    }
-
-    /// @dev The books get the net before repayment. The employer knows every gross pay, so a total
-    /// after it would show the debts.
-    function _finish(Recipe memory recipe, Term bonus, bool reverses) private pure {
-        (Program memory p, Term[] memory slip) = (recipe.program, recipe.payslip);
-        (Term[] memory postings, Term[] memory sums) = (recipe.postings, recipe.sumsBefore);
-        Term net = postings[postings.length - 1] = p.sub(
-            postings[NET], recipe.salaryAndRepayment[1]
-        );
-        p.markAwaited(net);
-        slip[AMOUNTS + BALANCE] = _post(p, sums[BALANCE], net, reverses);
-        for (uint256 i; i < AMOUNTS; ++i) {
-            slip[i] = i == NET ? net : postings[i];
-            slip[AMOUNTS + 1 + i] = _post(p, sums[1 + i], slip[i], reverses);
-        }
-        slip[AMOUNTS + BONUSES] = _post(p, sums[BONUSES], bonus, reverses);
-        slip[AMOUNTS + SUMS] = bonus;
-        for (uint256 i = SUMS; i < sums.length; ++i) {
-            slip[AMOUNTS + 1 + i] = postings[BOOKS + i - SUMS];
-            slip[AMOUNTS + 1 + i + EXTRAS] = _post(p, sums[i], slip[AMOUNTS + 1 + i], reverses);
-        }
-        _book(recipe, reverses);
-    }
-
-    function _book(Recipe memory recipe, bool reverses) private pure {
-        (Program memory p, Term[] memory books) = (recipe.booking, recipe.books);
-        Term[] memory posted = recipe.posted = p.parameters(books.length + 1);
-        Term[] memory before = recipe.booksBefore = p.parameters(books.length);
-        // A program that marks something tells the scheduler that its other values can wait.
-        p.markAwaited(posted[books.length]);
+        Draft memory t = recipe.draft;
+        recipe.books = new Term[](books.length);
         for (uint256 i; i < books.length; ++i) {
-            books[i] = _post(p, before[i], posted[i], reverses != (i == TREASURY));
+            (Term start, Term part) = (t.load(books[i]), recipe.postings[i]);
+            bool subtracts = recipe.reverses != (i == TREASURY);
+            recipe.books[i] = _register(t, subtracts ? t.drain(start, part) : t.total(start, part));
         }
+        // A reversal has no inputs, so its own step is zero.
+        Term own = _register(t, t.refused());
+        recipe.lost = _register(
+            t,
+            recipe.reverses
+                ? t.sub(t.load(lost), t.load(refused))
+                : t.add(t.load(lost), t.mul(own, uint16(t.table.accounts.length)))
+        );
     }
 
-    function _post(Program memory p, Term sum, Term part, bool subtracts)
+    function _sum(Recipe memory recipe, Term[] memory postings, Term bonus) private pure {
+        Draft memory t = recipe.draft;
+        Term net = recipe.net = _show(t, t.sub(postings[NET], t.column(REPAYMENT)));
+        t.markAwaited(net);
+        recipe.balance = _post(recipe, 0, net);
+        for (uint256 i; i <= NET; ++i) {
+            _post(recipe, 1 + i, i == NET ? net : postings[i]);
+        }
+        _post(recipe, SUMS - 1, bonus);
+        for (uint256 i = BOOKS; i < postings.length; ++i) {
+            _post(recipe, SUMS + i - BOOKS, postings[i]);
+        }
+        t.endRows();
+        recipe.postings = postings;
+    }
+
+    function _post(Recipe memory recipe, uint256 sum, Term part) private pure returns (Term) {
+        Draft memory t = recipe.draft;
+        Term before = t.column(FIRST_SUM + sum);
+        return _show(t, recipe.reverses ? t.sub(before, part) : t.add(before, part));
+    }
+
+    /// @dev Only a step can be kept and granted, so a column is made one.
+    function _input(Recipe memory recipe, uint256 column, eint zero) private pure returns (Term) {
+        Draft memory t = recipe.draft;
+        return recipe.reverses ? t.add(t.column(column), t.load(zero)) : t.input(AMOUNT_LIMBS);
+    }
+
+    /// @dev Puts a step on the payslip.
+    function _show(Draft memory t, Term step) private pure returns (Term) {
+        return t.allowRows(t.keep(step));
+    }
+
+    /// @dev Lets the firm read a step.
+    function _register(Draft memory t, Term step) private pure returns (Term) {
+        return t.allowReader(t.keep(step));
+    }
+
+    function _lineOf(uint256 input) private pure returns (uint256) {
+        return input < NET ? input : BOOKS + input - NET;
+    }
+}
+
+/// @title Where a table of payments has each figure, among the handles that it keeps for a row
+library Layouts {
+    function payslip(eint[] memory kept, bool isItemised) internal pure returns (eint[] memory) {
+        return isItemised
+            ? _pick(kept, hex"10090a0b0c12131415161718191a110d0e0f1b1c1d")
+            : _pick(kept, hex"0102030405060708090a0b0c0d0e00");
+    }
+
+    function inputs(eint[] memory kept, bool isItemised) internal pure returns (eint[] memory) {
+        return isItemised ? _pick(kept, hex"080001020304050607") : _pick(kept, hex"00");
+    }
+
+    /// @notice The step of the first of those.
+    function firstInput(bool isItemised) internal pure returns (uint8) {
+        return isItemised ? 9 : 0;
+    }
+
+    /// @notice Where the worker's sums begin. Those of the extras follow the eight.
+    function sums(bool isItemised) internal pure returns (uint256) {
+        return isItemised ? 19 : 7;
+    }
+
+    function books(bool isItemised) internal pure returns (uint256) {
+        return isItemised ? 30 : 15;
+    }
+
+    /// @notice The count of lost payments follows it.
+    function refused(bool isItemised) internal pure returns (uint256) {
+        return isItemised ? 40 : 22;
+    }
+
+    function _pick(eint[] memory kept, bytes memory places)
         private
         pure
-        returns (Term)
+        returns (eint[] memory list)
     {
-        return subtracts ? p.sub(sum, part) : p.add(sum, part);
+        list = new eint[](places.length);
+        for (uint256 i; i < list.length; ++i) {
+            list[i] = kept[uint8(places[i])];
+        }
     }
 }

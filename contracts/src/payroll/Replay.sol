@@ -1,81 +1,76 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {Program, Veil, eint} from "../Veil.sol";
-import {INPUT, MARK, MUL} from "../lib/Handles.sol";
+import {Veil, eint} from "../Veil.sol";
+import {ADD, INPUT, MUL, SUB} from "../lib/Handles.sol";
+import {AMOUNT_LIMBS, BALANCE, BONUSES, GROSS, MICROS_PER_CENT, NET, Rates} from "./Types.sol";
 
-/// @title The results that a program had, without running it again
-/// @dev It follows the Executor's `Interpreter` and `Handles`, which never change, for the steps of a
-/// regular payment. A mistake here gives handles that the Executor refuses to recall.
+/// @title The handles of a program's results, without running it
+/// @dev It follows `Handles`, which never changes. A mistake here gives handles that the Executor
+/// refuses to recall.
 library Replay {
-    /// @notice The handle that an input will get.
-    function input(bytes calldata data, uint8 limbs, address sender) internal view returns (eint) {
-        uint256 context = uint256(uint160(sender)) << 8 | limbs;
-        bytes memory words = abi.encode(
-            block.chainid, Veil._executor(), address(this), INPUT, keccak256(data), context
-        );
-        return inputOf(bytes25(keccak256(words)), limbs);
+    /// @notice The handle that an amount's input will get.
+    function input(bytes calldata data, address sender) internal view returns (eint) {
+        uint256 context = uint256(uint160(sender)) << 8 | AMOUNT_LIMBS;
+        return inputOf(_hash(INPUT, keccak256(data), bytes32(context)));
     }
 
-    /// @notice The handle of the input that has this hash in it.
-    function inputOf(bytes25 hash, uint8 limbs) internal pure returns (eint) {
-        return eint.wrap(hash | bytes32(uint256(limbs) << 48 | 255));
+    /// @notice The handle of the amount's input that has this hash in it.
+    function inputOf(bytes25 hash) internal pure returns (eint) {
+        return _handle(hash, AMOUNT_LIMBS, 255);
     }
 
-    /// @param only The handle of the program's one input.
-    function results(Program memory p, eint only) internal view {
-        if (p.results.length == 0) p.results = new bytes(32 * p.operations);
-        (bytes memory code, address executor) = (p.code, address(Veil._executor()));
-        (uint256 inputStep, uint256 mulStep, uint256 markStep) = (INPUT, MUL, MARK);
+    /// @notice Adds a regular payment to a worker's sums, as the code from before tables did.
+    function pay(eint[] memory sums, Rates memory rates, eint salary, eint bonus, eint repayment)
+        internal
+        view
+    {
+        eint[NET + 1] memory lines;
+        {
+            eint cents = _join(ADD, salary, bonus);
+            uint16[NET] memory factors =
+                [MICROS_PER_CENT, rates.federal, rates.state, rates.social, rates.retirement];
+            for (uint256 i; i < NET; ++i) {
+                lines[i] = _mul(cents, factors[i]);
+            }
+        }
+        eint tax = _join(ADD, _join(ADD, lines[1], lines[2]), lines[3]);
+        lines[NET] = _join(SUB, _join(SUB, _join(SUB, lines[GROSS], tax), lines[4]), repayment);
+        sums[BALANCE] = _join(ADD, sums[BALANCE], lines[NET]);
+        for (uint256 i; i <= NET; ++i) {
+            sums[1 + i] = _join(ADD, sums[1 + i], lines[i]);
+        }
+        sums[BONUSES] = _join(ADD, sums[BONUSES], bonus);
+    }
+
+    function _join(uint256 op, eint a, eint b) private view returns (eint) {
+        uint256 width = a.width() > b.width() ? a.width() : b.width();
+        return _handle(_hash(op, eint.unwrap(a), eint.unwrap(b)), width, a.bound() + b.bound());
+    }
+
+    function _mul(eint a, uint256 k) private view returns (eint) {
+        bytes25 hash = _hash(MUL, eint.unwrap(a), bytes32(k));
+        return _handle(hash, a.width() + (k > 0xff ? 1 : 0), a.bound() * ((k & 0xff) + (k >> 8)));
+    }
+
+    function _handle(bytes25 hash, uint256 width, uint256 bound) private pure returns (eint) {
+        return eint.wrap(hash | bytes32(width << 48 | bound));
+    }
+
+    /// @dev It takes up no memory, since a year may have thousands of payments.
+    function _hash(uint256 op, bytes32 lhs, bytes32 rhs) private view returns (bytes25) {
+        (address executor, bytes32 hash) = (Veil._domain(), bytes32(0));
         assembly ("memory-safe") {
-            function value(program, name) -> handle {
-                let list := mload(add(program, 128))
-                if and(name, 0x100) { list := mload(add(program, 32)) }
-                handle := mload(add(add(list, 32), shl(5, and(name, 0xff))))
-            }
-            // `words` ends with the step and its two arguments.
-            function derive(words, isMul) -> handle {
-                let lhs := mload(add(words, 128))
-                let rhs := mload(add(words, 160))
-                let limbs := byte(25, lhs)
-                let bound := and(lhs, 0xffffffffffff)
-                switch isMul
-                case 1 {
-                    limbs := add(limbs, gt(rhs, 0xff))
-                    bound := mul(bound, add(byte(30, rhs), byte(31, rhs)))
-                }
-                default {
-                    if gt(byte(25, rhs), limbs) { limbs := byte(25, rhs) }
-                    bound := add(bound, and(rhs, 0xffffffffffff))
-                }
-                handle := or(shl(56, shr(56, keccak256(words, 192))), or(shl(48, limbs), bound))
-            }
-
             let words := mload(0x40)
             mstore(words, chainid())
             mstore(add(words, 32), executor)
             mstore(add(words, 64), address())
-            let next := mload(add(p, 128))
-            for { let position := 1 } lt(position, mload(code)) {} {
-                let step := mload(add(add(code, 32), position))
-                if eq(byte(0, step), markStep) {
-                    position := add(position, 3)
-                    continue
-                }
-                next := add(next, 32)
-                if eq(byte(0, step), inputStep) {
-                    mstore(next, only)
-                    position := add(position, 22)
-                    continue
-                }
-                mstore(add(words, 96), byte(0, step))
-                mstore(add(words, 128), value(p, shr(232, step)))
-                switch eq(byte(0, step), mulStep)
-                case 1 { mstore(add(words, 160), and(shr(216, step), 0xffff)) }
-                default { mstore(add(words, 160), value(p, shr(216, step))) }
-                mstore(next, derive(words, eq(byte(0, step), mulStep)))
-                position := add(position, 5)
-            }
+            mstore(add(words, 96), op)
+            mstore(add(words, 128), lhs)
+            mstore(add(words, 160), rhs)
+            hash := keccak256(words, 192)
         }
+        // forge-lint: disable-next-line(unsafe-typecast)
+        return bytes25(hash);
     }
 }

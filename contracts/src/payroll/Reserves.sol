@@ -4,7 +4,7 @@ pragma solidity ^0.8.28;
 import {eint} from "../Veil.sol";
 import {Bindings} from "./Bindings.sol";
 import {Debts} from "./Debts.sol";
-import {AMOUNT_LIMBS, WHOLE, Worker} from "./Types.sol";
+import {AMOUNT_LIMBS, WHOLE, WorkerRecord} from "./Types.sol";
 
 /// @title Setting no more aside than a worker can come to owe
 /// @notice Under a debt, that is the larger of its limit and the one that the debt was drawn under. The
@@ -25,7 +25,7 @@ abstract contract Reserves is Debts {
         require(accounts.length == reserves.length, LengthMismatch());
         eint cents;
         for (uint256 i; i < accounts.length; ++i) {
-            (address account, Worker storage worker) = (accounts[i], _workers[accounts[i]]);
+            (address account, WorkerRecord storage worker) = (accounts[i], _workers[accounts[i]]);
             if (!_hasSurplus(account)) continue;
             eint next = _input(reserves[i], AMOUNT_LIMBS, Bindings.terms(account));
             bool coversBoth = _shareCovered(next, worker.limit, WHOLE) >= WHOLE

@@ -2,69 +2,80 @@
 pragma solidity ^0.8.28;
 
 import {eint} from "../Veil.sol";
+import {Table} from "../lib/Tables.sol";
+import {Bookkeeping} from "./Bookkeeping.sol";
 import {Debts} from "./Debts.sol";
 import {PaidDays} from "./PaidDays.sol";
-import {Posting} from "./Posting.sol";
-import {Period, TREASURY, Worker, Year} from "./Types.sol";
+import {Layouts} from "./Recipe.sol";
+import {Repeats} from "./Repeats.sol";
+import {Entry, Payment, RunRecord, WorkerRecord, Year} from "./Types.sol";
 
 /// @title Taking back a payment that is still due
 /// @notice One that is funded is never taken back. The employer recovers it with a later itemised
 /// payment whose lines are lower, which also puts the year's sums right.
-abstract contract Reversals is Posting, Debts {
-    /// @param payslip The payment's own amounts, and the worker's sums without them.
-    event Reversed(
-        uint24 indexed run,
-        address indexed account,
-        uint16 index,
-        uint40 previousPaidAt,
-        eint[] payslip,
-        bytes note
-    );
-
+abstract contract Reversals is Bookkeeping, Repeats, Debts {
     error NotDue(uint24 run);
     error AlreadyReversed();
 
     /// @notice Subtracts a payment from every sum that it was added to, brings back what it repaid,
     /// and lets its period be paid anew.
     /// @dev It changes the terms, so that no other approval of the same file pays the mistake again.
-    /// @param index As its `Paid` gave it.
-    /// @param payment With the very inputs that were paid. Its note may say why it is reversed.
+    /// @param payment For a table's, its one input is its `Entry.inputs`. After a reorganization the
+    /// index alone could name another payment than the one whose reversal was approved.
     function reverse(uint16 index, Payment calldata payment) external approved {
-        Year storage record = _years[payment.account][_year];
-        Batch memory batch = _batchOf(record.entries[index].run, true);
-        require(batch.run > _fundedRuns, NotDue(batch.run));
+        address account = payment.account;
+        (Entry memory entry, uint32 place) = _paymentAt(account, _year, index);
+        require(entry.run > _fundedRuns, NotDue(entry.run));
+        Year storage record = _years[account][_year];
         require(!record.isReversed[index], AlreadyReversed());
         record.isReversed[index] = true;
         ++_termsVersion;
 
-        batch.books = _recallBooks(batch.run);
-        batch.books[TREASURY] = _treasury;
-        eint[] memory slip = _recallSums(payment.account, _year, payment.sums);
-        slip = _post(batch, payment, _termsOf(payment.account, record, index), slip, true);
-        require(_digestOfInputs(batch.recipe) == record.entries[index].inputs, UnknownPayment());
-
-        Worker storage worker = _workers[payment.account];
-        if (record.entries[index].share != 0) {
-            _restoreDebt(worker, record.entries[index].share);
+        _subtract(index, entry, place, payment);
+        WorkerRecord storage worker = _workers[account];
+        if (entry.share != 0) {
+            _restoreDebt(worker, entry.share);
             // Otherwise a limit that the treasury cannot fund could be neither funded nor changed.
-            if (!_hasRepaymentDue(record, worker.entries)) worker.repaidIn = _fundedRuns;
+            if (!_hasRepaymentDue(account)) worker.repaidIn = _fundedRuns;
         }
-        _releasePeriod(batch.period, payment.account);
-        emit Reversed(batch.run, payment.account, index, worker.paidAt, slip, payment.note);
-        worker.paidAt = uint40(block.number);
-        _closeBatch(batch, _runs[batch.run].payments - 1);
-        if (_runs[batch.run].payments == 0) _holds[batch.run].isStopped = false;
+        RunRecord storage run = _runs[entry.run];
+        if (run.offCycle != 0) delete _isPaidOffCycle[account][run.offCycle];
+        else PaidDays.remove(_unpaidDays[account], run.first, run.last + 1);
+        if (run.payments == 0) _holds[entry.run].isStopped = false;
     }
 
-    function _hasRepaymentDue(Year storage record, uint256 entries) private view returns (bool) {
-        while (entries != 0 && record.entries[--entries].run > _fundedRuns) {
-            if (record.entries[entries].share != 0 && !record.isReversed[entries]) return true;
+    function _subtract(uint16 index, Entry memory entry, uint32 place, Payment calldata payment)
+        private
+    {
+        eint refused = _zero;
+        if (place != 0) {
+            bool isNamed = payment.inputs.length == 1 && bytes25(payment.inputs[0]) == entry.inputs;
+            require(isNamed, UnknownPayment());
+            (eint[] memory kept, bool isItemised) = _keptAt(place);
+            refused = kept[Layouts.refused(isItemised)];
+        }
+        Sheet memory sheet;
+        sheet.recipe.reverses = true;
+        _openSheet(sheet, entry.run, 1, refused);
+        _addRow(sheet, payment.account, sheet.indexes[0] = index);
+        eint repayment = _years[payment.account][_year].repayments[index];
+        _setTerms(sheet, 0, _salaries[payment.account][entry.salary], repayment);
+        eint[] memory inputs = _inputsOf(entry, place, payment);
+        _setCells(sheet, 0, sheet.columns - inputs.length, inputs);
+
+        require(payment.note.length <= MAX_NOTE_SIZE, TextTooLong());
+        Table memory table = sheet.recipe.draft.table;
+        table.notes = new bytes[](1);
+        table.notes[0] = payment.note;
+        _closeSheet(sheet);
+    }
+
+    function _hasRepaymentDue(address account) private view returns (bool) {
+        for (uint256 index = _workers[account].entries; index != 0;) {
+            (Entry memory entry,) = _entryAt(account, _year, --index);
+            if (entry.run <= _fundedRuns) break;
+            if (entry.share != 0 && !_years[account][_year].isReversed[index]) return true;
         }
         return false;
-    }
-
-    function _releasePeriod(Period memory period, address account) private {
-        if (period.offCycle != 0) delete _isPaidOffCycle[account][period.offCycle];
-        else PaidDays.remove(_unpaidDays[account], period.first, period.last + 1);
     }
 }

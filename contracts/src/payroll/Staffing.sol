@@ -1,10 +1,10 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {Program, Term, eint} from "../Veil.sol";
+import {Program, Term, Veil, eint} from "../Veil.sol";
 import {Bindings} from "./Bindings.sol";
 import {Debts} from "./Debts.sol";
-import {AMOUNT_LIMBS, Profile, SECRET_LIMBS, Worker} from "./Types.sol";
+import {AMOUNT_LIMBS, Profile, SECRET_LIMBS, WorkerRecord} from "./Types.sol";
 
 /// @title A firm's workers, their terms and their names
 abstract contract Staffing is Debts {
@@ -45,17 +45,14 @@ abstract contract Staffing is Debts {
         eint reserved;
         for (uint256 i; i < hires.length; ++i) {
             address account = hires[i].account;
-            Worker storage worker = _workers[account];
+            WorkerRecord storage worker = _workers[account];
             require(!worker.isEmployed, AlreadyEmployed(account));
             require(worker.advances == 0, StillOwes(account));
             if (worker.salaries == 0) _enrol(account, paidUntil);
             worker.isEmployed = true;
-            _setSalary(account, hires[i].salary);
-            if (hires[i].limit.length != 0) {
-                reserved = _setLimit(account, hires[i].limit, reserved);
-            } else {
-                worker.limit = eint.wrap(0);
-            }
+            require(hires[i].salary.length != 0, Veil.ForeignInput());
+            if (hires[i].limit.length == 0) worker.limit = eint.wrap(0);
+            reserved = _setTerms(hires[i], reserved);
             emit Hired(account, _salaryOf(account), worker.limit);
         }
         _chargeReserves(reserved);
@@ -68,11 +65,8 @@ abstract contract Staffing is Debts {
         eint reserved;
         for (uint256 i; i < changes.length; ++i) {
             address account = changes[i].account;
-            Worker storage worker = _employed(account);
-            if (changes[i].salary.length != 0) _setSalary(account, changes[i].salary);
-            if (changes[i].limit.length != 0) {
-                reserved = _setLimit(account, changes[i].limit, reserved);
-            }
+            WorkerRecord storage worker = _employed(account);
+            reserved = _setTerms(changes[i], reserved);
             emit TermsChanged(account, _salaryOf(account), worker.limit);
         }
         _chargeReserves(reserved);
@@ -95,7 +89,7 @@ abstract contract Staffing is Debts {
         _beginChange(accounts.length);
         eint reserved;
         for (uint256 i; i < accounts.length; ++i) {
-            Worker storage worker = _employed(accounts[i]);
+            WorkerRecord storage worker = _employed(accounts[i]);
             _checkNoRepaymentDue(accounts[i]);
             worker.isEmployed = false;
             _voidRequests(worker);
@@ -109,7 +103,7 @@ abstract contract Staffing is Debts {
     /// @notice Ends a dismissed worker's debt, as it must before a new hire. The treasury stays
     /// charged: money that the worker handed back is a deposit like any other.
     function closeDebt(address account) external approved {
-        Worker storage worker = _workers[account];
+        WorkerRecord storage worker = _workers[account];
         require(!worker.isEmployed && worker.advances != 0, NoDebt(account));
         (worker.advances, worker.shareOwed) = (0, 0);
         emit DebtClosed(account);
@@ -144,7 +138,8 @@ abstract contract Staffing is Debts {
     /// @notice Grants a reader that is new what the firm may read of these workers' terms and debts.
     function showTerms(address[] calldata accounts) external only(INSIDERS) {
         for (uint256 i; i < accounts.length; ++i) {
-            (Worker storage worker, address reader) = (_workers[accounts[i]], _officers.reader);
+            (WorkerRecord storage worker, address reader) =
+                (_workers[accounts[i]], _officers.reader);
             _show(_salaryOf(accounts[i]), reader);
             _show(worker.limit, reader);
             _show(worker.drawnUnder, reader);
@@ -180,19 +175,30 @@ abstract contract Staffing is Debts {
         _workers[account].paidUntil = paidUntil;
     }
 
-    function _setSalary(address account, bytes calldata input) private {
-        Worker storage worker = _workers[account];
-        if (worker.advances != 0) _voidRequests(worker);
-        _salaries[account][++worker.salaries] = _term(account, input);
+    /// @param reserved Like the result, as for `_reserve`.
+    function _setTerms(Terms calldata terms, eint reserved) private returns (eint) {
+        Program memory p;
+        (Term salary, Term limit) = (Term.wrap(0), Term.wrap(0));
+        if (terms.salary.length != 0) salary = p.fromExternal(terms.salary, AMOUNT_LIMBS);
+        if (terms.limit.length != 0) limit = p.fromExternal(terms.limit, AMOUNT_LIMBS);
+        if (p.operations == 0) return reserved;
+        p.bindSenders(Bindings.terms(terms.account));
+        p.run();
+        (address account, address reader) = (terms.account, _readerOf(terms.account));
+        if (Term.unwrap(salary) != 0) _setSalary(account, _grant(p.valueOf(salary), reader));
+        if (Term.unwrap(limit) == 0) return reserved;
+        return _setLimit(account, _grant(p.valueOf(limit), reader), reserved);
     }
 
-    /// @param reserved Like the result, as for `_reserve`.
-    function _setLimit(address account, bytes calldata input, eint reserved)
-        private
-        returns (eint)
-    {
+    function _setSalary(address account, eint salary) private {
+        WorkerRecord storage worker = _workers[account];
+        if (worker.advances != 0) _voidRequests(worker);
+        _salaries[account][++worker.salaries] = salary;
+    }
+
+    function _setLimit(address account, eint limit, eint reserved) private returns (eint) {
         _checkNoRepaymentDue(account);
-        (Worker storage worker, eint limit) = (_workers[account], _term(account, input));
+        WorkerRecord storage worker = _workers[account];
         if (worker.advances != 0) {
             // May go below zero, and then no draw can match it.
             Program memory p;
@@ -206,8 +212,7 @@ abstract contract Staffing is Debts {
     }
 
     /// @dev Both sides may read every salary and every limit.
-    function _term(address account, bytes calldata input) private returns (eint) {
-        eint term = _input(input, AMOUNT_LIMBS, Bindings.terms(account));
-        return _keep(term, _readerOf(account)).allowReadForever(_officers.reader);
+    function _grant(eint term, address reader) private returns (eint) {
+        return _keep(term, reader).allowReadForever(_officers.reader);
     }
 }

@@ -1,24 +1,27 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {IAppRegistry, Program, Term, eint} from "../Veil.sol";
+import {IAppRegistry, Veil, eint} from "../Veil.sol";
 import {Restores} from "../lib/Restores.sol";
 import {Signatures} from "../lib/Signatures.sol";
 import {Token} from "../token/Token.sol";
 import {
     Advance,
+    BatchRecord,
     Claim,
     Cover,
     Holder,
     Holding,
+    Movement,
+    MovementKind,
     Officers,
     PAYEES,
     Profile,
     Rates,
-    Run,
+    RunRecord,
     WHOLE,
     Withdrawal,
-    Worker,
+    WorkerRecord,
     Year
 } from "./Types.sol";
 
@@ -40,20 +43,25 @@ abstract contract State {
         bytes16 amount;
     }
 
+    /// @dev What a funding will store and pay out, as steps of its table. See `Requests`.
     struct Funding {
-        eint basis;
-        eint free;
-        /// @dev The cents of all regular pay that is due. Unset if there is none, or no token.
-        eint regular;
-        /// @dev What each payee gets of all itemised pay that is due. Empty likewise.
-        eint[] itemised;
-        /// @dev Unset if the reserves have not changed since the last funding.
-        eint reserved;
-        /// @dev The parts that wait for a funding of several workers, and that those two leave out.
-        eint waitingRegular;
-        eint[] waitingItemised;
+        /// @dev A byte for each: its step plus one, or zero if there is none.
+        uint144 steps;
         /// @dev A bit for each line that is not known to be a sum over several workers.
         uint8 linesApart;
+        /// @dev The start of the address that the table has granted the treasury to.
+        bytes13 reader;
+        /// @dev What was set aside for each payee, where a step has added a share to that.
+        eint[PAYEES] pools;
+    }
+
+    /// @dev The latest batches of one approval, between which nothing else changed the treasury.
+    struct Streak {
+        /// @dev The treasury before them.
+        eint basis;
+        bytes25 approval;
+        uint24 lastBatch;
+        uint32 payments;
     }
 
     struct Move {
@@ -67,7 +75,7 @@ abstract contract State {
 
     /// @dev See `Holds`.
     struct Hold {
-        /// @dev It was paid without a hold, and has got none since.
+        /// @dev `RunRecord.isFree` of a run from before tables.
         bool isFree;
         /// @dev `Restores.mark` when its run began.
         uint64 mark;
@@ -86,6 +94,16 @@ abstract contract State {
     struct Spare {
         address key;
         bool takesTokens;
+    }
+
+    /// @dev When a spare was named. See `Revivals`.
+    struct Naming {
+        /// @dev `Restores.mark` as of then.
+        uint64 mark;
+        /// @dev When its announced takeover may happen, in Unix seconds, or 0.
+        uint40 opensAt;
+        /// @dev The announcement stands while its owner's activity gives this.
+        uint128 idleAs;
     }
 
     /// @dev The employer's key that a spare replaced, and how many of its credits are still to move.
@@ -126,6 +144,9 @@ abstract contract State {
     uint32 internal _debtors;
     /// @dev So many of the first members have limits from before the token, which are not set aside yet.
     uint32 internal _unreserved;
+    uint24 internal _batchCount;
+    /// @dev The token may use all that the firm's tables keep.
+    bool internal _sharesTables;
     Move internal _move;
 
     /// @dev Deposits, less pay, withdrawals and what dismissed workers were advanced.
@@ -137,7 +158,7 @@ abstract contract State {
     eint internal _runZero;
 
     address[] internal _members;
-    mapping(address account => Worker) internal _workers;
+    mapping(address account => WorkerRecord) internal _workers;
     /// @dev Every address that has recovered a worker.
     mapping(address owner => address account) internal _recovered;
     mapping(address account => mapping(uint256 number => eint)) internal _salaries;
@@ -147,7 +168,7 @@ abstract contract State {
     /// @dev The firm's own is under its address.
     mapping(address account => Profile) internal _profiles;
 
-    mapping(uint24 number => Run) internal _runs;
+    mapping(uint24 number => RunRecord) internal _runs;
     mapping(bytes32 period => mapping(bool isItemised => uint24 number)) internal _latestRunOf;
     mapping(bytes32 id => Funding) internal _fundings;
 
@@ -233,6 +254,11 @@ abstract contract State {
     Takeover internal _takeover;
     /// @dev Those that the other officer has yet to agree to.
     mapping(address officer => Spare) internal _waitingSpares;
+    mapping(address officer => Naming) internal _officerNamings;
+    mapping(address account => Naming) internal _workerNamings;
+    mapping(uint256 number => BatchRecord) internal _batches;
+    Streak internal _streak;
+    Movement[] internal _movements;
 
     /// @dev For whom the firm is calling itself. Its own address stands for all its officers.
     address internal transient _actor;
@@ -311,18 +337,34 @@ abstract contract State {
     }
 
     function _stop(uint24 run) internal {
-        (_holds[run].isFree, _holds[run].isStopped, _releasedUntil) = (false, true, 0);
+        _hold(run);
+        (_holds[run].isStopped, _releasedUntil) = (true, 0);
         ++_duesVersion;
     }
 
+    function _hold(uint24 run) internal {
+        (_runs[run].isFree, _holds[run].isFree) = (false, false);
+    }
+
+    function _isFree(uint24 run) internal view returns (bool) {
+        return _runs[run].isFree || _holds[run].isFree;
+    }
+
+    function _ratesOf(uint24 run) internal view returns (Rates memory) {
+        uint256 all = _runs[run].rates;
+        if (all == 0) return _runs[run].earlierRates;
+        // forge-lint: disable-next-line(unsafe-typecast)
+        return Rates(uint16(all >> 48), uint16(all >> 32), uint16(all >> 16), uint16(all));
+    }
+
     /// @dev The worker's record, if the caller is its owner.
-    function _own(address account) internal view returns (Worker storage worker) {
+    function _own(address account) internal view returns (WorkerRecord storage worker) {
         worker = _workers[account];
         require(worker.salaries != 0 && _sender() == _ownerOf(account), NotTheWorker(_sender()));
     }
 
     /// @dev The same for a call that only grants something, which its reader may make too.
-    function _readFor(address account) internal view returns (Worker storage) {
+    function _readFor(address account) internal view returns (WorkerRecord storage) {
         return _sender() == _readerOf(account) ? _workers[account] : _own(account);
     }
 
@@ -340,9 +382,15 @@ abstract contract State {
         return _workers[owner].salaries != 0 ? owner : _recovered[owner];
     }
 
-    function _employed(address account) internal view returns (Worker storage worker) {
+    function _employed(address account) internal view returns (WorkerRecord storage worker) {
         worker = _workers[account];
         require(worker.isEmployed, NotEmployed(account));
+    }
+
+    /// @dev See `EarlierSums`.
+    function _unsummed(address account) internal view returns (uint16) {
+        WorkerRecord storage worker = _workers[account];
+        return worker.place != 0 ? 0 : worker.entries - _years[account][worker.year].summed;
     }
 
     function _salaryOf(address account) internal view returns (eint) {
@@ -361,12 +409,27 @@ abstract contract State {
     }
 
     /// @dev A request for an advance names the version, so none that is pending can settle now.
-    function _voidRequests(Worker storage worker) internal {
+    function _voidRequests(WorkerRecord storage worker) internal {
         ++worker.creditVersion;
     }
 
     function _setTreasury(eint next) internal {
-        (_treasury, _requestedAt, _releasedUntil) = (_keep(next, _officers.reader), 0, 0);
+        _setKeptTreasury(_keep(next, _officers.reader));
+    }
+
+    /// @dev The same, for a change that the firm's history lists.
+    function _moveTreasury(MovementKind kind, address party, eint next) internal {
+        _record(kind, party, next, _treasury);
+        _setTreasury(next);
+    }
+
+    function _record(MovementKind kind, address party, eint plus, eint minus) internal {
+        _movements.push(Movement(kind, uint40(block.timestamp), party, plus, minus));
+    }
+
+    /// @dev For one that a table has kept and granted.
+    function _setKeptTreasury(eint next) internal {
+        (_treasury, _requestedAt, _releasedUntil) = (next, 0, 0);
     }
 
     /// @dev Readies a value for storage: the firm may use it later, and `reader` may read it for ever.
@@ -379,11 +442,8 @@ abstract contract State {
         if (value.isInitialized()) value.allowReadForever(reader);
     }
 
-    function _input(bytes memory input, uint8 limbs, address sender) internal returns (eint) {
-        Program memory p;
-        Term term = p.fromExternal(input, limbs);
-        p.bindSenders(sender);
-        return p.runFor(term);
+    function _input(bytes calldata input, uint8 limbs, address sender) internal returns (eint) {
+        return Veil.fromExternal(input, limbs, sender);
     }
 
     function _checkBatch(uint256 size) internal pure {

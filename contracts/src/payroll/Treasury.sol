@@ -6,14 +6,10 @@ import {Restores} from "../lib/Restores.sol";
 import {Backing} from "./Backing.sol";
 import {Bindings} from "./Bindings.sol";
 import {Idempotency} from "./Idempotency.sol";
-import {MICROS_PER_CENT, Withdrawal} from "./Types.sol";
+import {MICROS_LIMBS, MICROS_PER_CENT, MovementKind, TOTAL_LIMBS, Withdrawal} from "./Types.sol";
 
 /// @title Deposits and withdrawals
 abstract contract Treasury is Backing, Idempotency {
-    /// @dev Up to $2.8 trillion, in cents.
-    uint8 internal constant TOTAL_LIMBS = 6;
-    uint8 internal constant MICROS_LIMBS = 8;
-
     event Deposited(eint treasury, bool isWhole);
     event Deducted(eint treasury);
     event DepositsTaken(eint treasury);
@@ -31,7 +27,8 @@ abstract contract Treasury is Backing, Idempotency {
         _markDone(address(this), idempotencyKey);
         Program memory p;
         Term sum = _micros(p, idempotencyKey, cents);
-        _setTreasury(p.runFor(isWhole ? sum : p.add(p.load(_treasury), sum)));
+        eint next = p.runFor(isWhole ? sum : p.add(p.load(_treasury), sum));
+        _moveTreasury(isWhole ? MovementKind.Correction : MovementKind.Deposit, address(0), next);
         emit Deposited(_treasury, isWhole);
     }
 
@@ -42,7 +39,7 @@ abstract contract Treasury is Backing, Idempotency {
         _markDone(address(this), idempotencyKey);
         Program memory p;
         Term sum = _micros(p, idempotencyKey, cents);
-        _setTreasury(p.runFor(p.sub(p.load(_treasury), sum)));
+        _moveTreasury(MovementKind.Correction, address(0), p.runFor(p.sub(p.load(_treasury), sum)));
         emit Deducted(_treasury);
     }
 
@@ -58,8 +55,10 @@ abstract contract Treasury is Backing, Idempotency {
         for (uint256 i; i < credits.length; ++i) {
             sum = p.add(sum, p.load(credits[i]));
         }
+        eint next = _keep(p.runFor(sum), _officers.reader);
+        _record(MovementKind.Deposit, address(0), next, _treasury);
         // A funding that was requested before stays true.
-        _treasury = _keep(p.runFor(sum), _officers.reader);
+        _treasury = next;
         emit DepositsTaken(_treasury);
     }
 
@@ -97,11 +96,6 @@ abstract contract Treasury is Backing, Idempotency {
             _withdrawal.to != address(0) && _withdrawal.idempotencyKey == idempotencyKey;
         require(isWaiting, NoSuchWithdrawal());
         _callOffWithdrawal();
-    }
-
-    /// @notice Grants the reader the amount of the withdrawal that waits.
-    function showWithdrawal() external only(INSIDERS) {
-        _show(_withdrawal.amount, _officers.reader);
     }
 
     /// @notice The block in which a key took effect, or 0. Reverts if it never can, because its reference

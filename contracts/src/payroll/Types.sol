@@ -8,13 +8,16 @@ import {eint} from "../Veil.sol";
 
 /// @dev The width of every amount of one worker: up to $42,949,672.95.
 uint8 constant AMOUNT_LIMBS = 4;
+/// @dev Up to $2.8 trillion, in cents.
+uint8 constant TOTAL_LIMBS = 6;
+uint8 constant MICROS_LIMBS = 8;
 /// @dev The width of each half of a secret.
 uint8 constant SECRET_LIMBS = 8;
 uint16 constant MICROS_PER_CENT = 10_000;
 /// @dev In basis points.
 uint16 constant WHOLE = 10_000;
 
-// A payslip, which its worker is granted as one list, is the six amounts, the worker's eight sums
+// A payslip is the six amounts, the worker's eight sums
 // and the bonus in cents. An itemised one goes on with the three extras, and their sums.
 // A run's books are its totals of the six amounts and the treasury. Itemised ones go on with the extras.
 
@@ -33,6 +36,14 @@ uint256 constant BOOKS = 7;
 // Who gets the four withholdings, the garnishments and the other deductions.
 uint256 constant PAYEES = 6;
 uint256 constant WITHHOLDINGS = 4;
+// A funding's results: the treasury, the reserves, each payee's share, the same with what was set
+// aside for that payee, and each withholding's part that waits.
+uint256 constant FUNDED_TREASURY = 0;
+uint256 constant RESERVES = 1;
+uint256 constant SHARES = 2;
+uint256 constant POOLED = SHARES + PAYEES;
+uint256 constant WAITING = POOLED + PAYEES;
+uint256 constant FUNDING_RESULTS = WAITING + WITHHOLDINGS;
 
 /// @notice Public, in basis points of gross pay.
 struct Rates {
@@ -66,12 +77,86 @@ struct Run {
     uint40 bookedAt;
     bytes32 offCycle;
     eint[BOOKS + EXTRAS] books;
+    /// @dev Zero if the employer gave none. Otherwise it lies in `year`.
+    uint16 payDate;
 }
 
-/// @notice One payment, in one slot. With the run and the salary, a regular one gives every handle
-/// of its payslip.
+/// @notice A `Run` as it is stored. A new one takes one slot, since its books are in its latest table.
+struct RunRecord {
+    /// @dev Like `earlierBooks`, only in a run from before tables.
+    Rates earlierRates;
+    uint16 year;
+    uint16 first;
+    uint16 last;
+    bool isItemised;
+    uint32 label;
+    uint24 payments;
+    /// @dev It was paid without a hold, and has got none since. See `Holds`.
+    bool isFree;
+    uint32 bookedAt;
+    /// @dev The latest that posted to it, or 0.
+    uint24 batch;
+    uint16 payDate;
+    /// @dev The four `Rates`, the first in the highest bits.
+    uint64 rates;
+    bytes32 offCycle;
+    eint[BOOKS + EXTRAS] earlierBooks;
+}
+
+/// @notice A table of payments, or of one reversal. A firm numbers them from 1.
+/// @dev A **place** is a batch's number times 256, plus a row. Zero is none.
+struct BatchRecord {
+    bytes23 table;
+    uint24 run;
+    uint32 blockNumber;
+    bool isItemised;
+    bool isReversal;
+    /// @dev For each row, the worker's place before it, and then in 16 bits the number of the salary
+    /// that it paid, or the index of the payment that it reversed.
+    uint48[255] links;
+}
+
+/// @notice Names a worker's payment, beside its index.
+struct Payment {
+    address account;
+    /// @dev For one from before tables, the very inputs that were paid, which the ledger's history has.
+    bytes[] inputs;
+    /// @dev For a reversal, such as why. It is encrypted under the secret of the worker's profile.
+    bytes note;
+}
+
+/// @notice A payment or a reversal that is a table's row.
+struct Posting {
+    uint24 run;
+    uint16 index;
+    bool isReversal;
+    uint32 blockNumber;
+    /// @dev A reversal's has the payment's own amounts, and the worker's sums without them.
+    eint[] payslip;
+    /// @dev The bonus, or `Recipes.ITEMISED_INPUTS`.
+    eint[] inputs;
+    /// @dev Unset if it paid none.
+    eint salary;
+    /// @dev 1 if the proof of its batch failed, which makes all its inputs zero. Otherwise 0.
+    eint refused;
+}
+
+/// @notice Asks for a funding in an approval's last batch, whose inputs end with the witnesses.
+struct Request {
+    /// @dev The treasury before the approval's first batch.
+    eint basis;
+    /// @dev Those of all its batches.
+    uint32 payments;
+    /// @dev The limbs of each witness. These three are as for `requestFunding`.
+    bytes widths;
+    bool isInParts;
+    uint8 linesApart;
+}
+
+/// @notice One payment. Only those from before tables are stored so.
 struct Entry {
-    /// @dev The hash in the bonus's handle. For an itemised payment, a hash of all its inputs' handles.
+    /// @dev The start of its first input's handle. Before tables, an itemised payment had a hash of
+    /// all its inputs' handles.
     bytes25 inputs;
     uint24 run;
     /// @dev Which of the worker's salaries it paid, or 0 for none.
@@ -82,17 +167,27 @@ struct Entry {
 
 /// @notice A worker's payments in one tax year.
 struct Year {
-    /// @dev The sums after the first `summed` entries. One that is unset is zero.
+    /// @dev The sums after the first `summed` of `entries`. One that is unset is zero.
     eint[SUMS + EXTRAS] sums;
     uint16 summed;
+    /// @dev The worker's `place` and `entries` when it went on to a later year, if it had a place.
+    uint32 last;
+    uint16 count;
+    /// @dev The place of the latest itemised posting.
+    uint32 extrasAt;
+    /// @dev Those from before tables, which come first.
     mapping(uint256 index => Entry) entries;
     mapping(uint256 index => eint) repayments;
     mapping(uint256 index => bool) isReversed;
+    /// @dev `Entry.share` of the others.
+    mapping(uint256 index => uint16) shares;
+    /// @dev The place of every eighth payment. See `History`.
+    uint32[8_200] marks;
 }
 
 /// @notice Somebody who was ever hired. It goes by the address that was hired, even after a recovery.
 /// @dev The fields up to `reader` share one slot, which is the only one that a payment changes.
-struct Worker {
+struct WorkerRecord {
     bool isEmployed;
     /// @dev The year of the latest payment, and how many entries that year has.
     uint16 year;
@@ -102,7 +197,7 @@ struct Worker {
     /// @dev See `PaidDays`.
     uint16 paidFrom;
     uint16 paidUntil;
-    /// @dev The block of the latest `Paid` or `Reversed`, or 0.
+    /// @dev The block of the latest `Paid` or `Reversed`, which are from before tables, or 0.
     uint40 paidAt;
     /// @dev The advances that make up the debt. Zero if there is none.
     uint16 advances;
@@ -113,7 +208,9 @@ struct Worker {
     /// @dev Requests for an advance that the firm's quota has paid for since the last pay.
     uint8 sponsoredRequests;
     /// @dev Raised by every change of headroom.
-    uint48 creditVersion;
+    uint32 creditVersion;
+    /// @dev That of the latest posting. See `BatchRecord`.
+    uint32 place;
     /// @dev The key that is granted the worker's values. Zero for the address that was hired.
     address reader;
     /// @dev The key, or contract wallet, that acts for the worker. Zero likewise.
@@ -130,6 +227,29 @@ struct Worker {
     eint drawnUnder;
 }
 
+/// @notice A `WorkerRecord` as every release shows it. Its reader and owner are never zero.
+struct Worker {
+    bool isEmployed;
+    uint16 year;
+    uint16 entries;
+    uint16 salaries;
+    uint16 paidFrom;
+    uint16 paidUntil;
+    uint40 paidAt;
+    uint16 advances;
+    uint16 shareOwed;
+    uint24 repaidIn;
+    uint8 sponsoredRequests;
+    uint48 creditVersion;
+    address reader;
+    address owner;
+    address recovery;
+    eint limit;
+    eint headroom;
+    eint owed;
+    eint drawnUnder;
+}
+
 /// @notice Whose tokens an address holds, which gets a worker's pay.
 enum Holder {
     Unknown,
@@ -143,7 +263,8 @@ enum Holder {
 
 /// @notice What a backed firm holds for one worker.
 struct Holding {
-    /// @dev The worker's balance as of a funding. While a payment is due, that is the latest one.
+    /// @dev The worker's balance as of a funding. While a payment is due, that is the latest one,
+    /// unless the worker's last place but one has it.
     eint funded;
     /// @dev Its balance when it last collected. Unset before that.
     eint collected;
@@ -159,6 +280,28 @@ struct Withdrawal {
     address to;
     bytes32 idempotencyKey;
     eint amount;
+}
+
+enum MovementKind {
+    Founded,
+    Deposit,
+    Withdrawal,
+    /// @dev What a dismissed worker owed.
+    Debt,
+    /// @dev The treasury was replaced, or lowered by a move's deficit.
+    Correction
+}
+
+/// @notice A change of the treasury other than pay. It adds `plus` less `minus`, which takes no operation.
+struct Movement {
+    MovementKind kind;
+    /// @dev In Unix seconds.
+    uint40 time;
+    /// @dev Who got a withdrawal, or owed a debt.
+    address party;
+    /// @dev One that is unset is zero.
+    eint plus;
+    eint minus;
 }
 
 /// @notice Names, and whatever else a client keeps about a worker or the firm.

@@ -3,26 +3,11 @@ pragma solidity ^0.8.28;
 
 import {eint} from "../Veil.sol";
 import {CODE_VERSION} from "../upgrades/Upgradeable.sol";
-import {Bindings} from "./Bindings.sol";
-import {PaidDays} from "./PaidDays.sol";
-import {Sums} from "./Sums.sol";
-import {
-    EXTRAS,
-    Entry,
-    Officers,
-    PAYEES,
-    Period,
-    Profile,
-    Rates,
-    Run,
-    SUMS,
-    Withdrawal,
-    Worker,
-    Year
-} from "./Types.sol";
+import {State} from "./State.sol";
+import {Officers, PAYEES, Profile, Rates, Withdrawal, Worker, WorkerRecord} from "./Types.sol";
 
 /// @title What anyone can read of a firm
-abstract contract Views is Sums {
+abstract contract Views is State {
     struct Summary {
         Officers officers;
         Rates rates;
@@ -56,15 +41,6 @@ abstract contract Views is Sums {
         eint owed;
     }
 
-    /// @notice What a worker has had for one period.
-    struct Standing {
-        /// @dev Under any period. For off-cycle pay, all of its days or none.
-        uint16 daysPaid;
-        /// @dev The payment for this very period. Its run is 0 if there is none.
-        Entry entry;
-        uint16 index;
-    }
-
     error ProgramOutdated();
 
     /// @notice That of its code, which it can also be asked directly.
@@ -95,7 +71,7 @@ abstract contract Views is Sums {
         page = new Member[](count < left ? count : left);
         for (uint256 i; i < page.length; ++i) {
             Member memory member = page[i];
-            Worker storage worker = _workers[member.account = _members[first + i]];
+            WorkerRecord storage worker = _workers[member.account = _members[first + i]];
             if (worker.isEmployed) member.salary = _salaryOf(member.account);
             else if (worker.advances != 0) member.owed = worker.owed;
         }
@@ -121,8 +97,30 @@ abstract contract Views is Sums {
         }
     }
 
-    function workerOf(address account) external view returns (Worker memory worker, eint salary) {
-        (worker, salary) = (_workers[account], _salaryOf(account));
+    /// @notice For each worker what `workerOf` gives, and its `unsummedOf`.
+    function workersOf(address[] calldata accounts)
+        external
+        view
+        returns (Worker[] memory workers, eint[] memory salaries, uint16[] memory unsummed)
+    {
+        workers = new Worker[](accounts.length);
+        (salaries, unsummed) = (new eint[](accounts.length), new uint16[](accounts.length));
+        for (uint256 i; i < accounts.length; ++i) {
+            (workers[i], salaries[i]) = workerOf(accounts[i]);
+            unsummed[i] = _unsummed(accounts[i]);
+        }
+    }
+
+    function workerOf(address account) public view returns (Worker memory worker, eint salary) {
+        WorkerRecord storage it = _workers[account];
+        (worker.isEmployed, worker.year, worker.entries) = (it.isEmployed, it.year, it.entries);
+        (worker.salaries, worker.paidAt, salary) = (it.salaries, it.paidAt, _salaryOf(account));
+        (worker.paidFrom, worker.paidUntil) = (it.paidFrom, it.paidUntil);
+        (worker.advances, worker.shareOwed, worker.repaidIn) =
+        (it.advances, it.shareOwed, it.repaidIn);
+        (worker.sponsoredRequests, worker.creditVersion) = (it.sponsoredRequests, it.creditVersion);
+        (worker.recovery, worker.limit, worker.headroom) = (it.recovery, it.limit, it.headroom);
+        (worker.owed, worker.drawnUnder) = (it.owed, it.drawnUnder);
         (worker.owner, worker.reader) = (_ownerOf(account), _readerOf(account));
     }
 
@@ -160,113 +158,5 @@ abstract contract Views is Sums {
             // The code of 0.2.0 stored any size. No client wrote such a text, and it must stop no payslip.
             if (profile.text.length <= MAX_PROFILE_SIZE) page[i].text = profile.text;
         }
-    }
-
-    function runOf(uint24 number) external view returns (Run memory) {
-        return _runs[number];
-    }
-
-    /// @notice A worker's payments in a year, in the order that they were made.
-    function entriesOf(address account, uint16 year)
-        external
-        view
-        returns (Entry[] memory entries, bool[] memory areReversed)
-    {
-        Year storage record = _years[account][year];
-        entries = new Entry[](_countEntries(account, year));
-        areReversed = new bool[](entries.length);
-        for (uint256 i; i < entries.length; ++i) {
-            (entries[i], areReversed[i]) = (record.entries[i], record.isReversed[i]);
-        }
-    }
-
-    /// @notice A worker's balance, and its six amounts and bonuses, after its last payment of a year.
-    /// Empty if there was none. Year 0 is the latest in which it was paid.
-    function sumsOf(address account, uint16 year) external view returns (eint[] memory sums) {
-        if (year == 0) year = _workers[account].year;
-        if (_years[account][year].entries[0].run != 0) return _sumsOf(account, year);
-    }
-
-    /// @notice A worker's garnishments, other deductions and reimbursements in a year.
-    function extrasOf(address account, uint16 year) external view returns (eint[] memory) {
-        return _storedSums(_years[account][year], SUMS, EXTRAS);
-    }
-
-    function standingsOf(Period calldata period, address[] calldata accounts)
-        external
-        view
-        returns (Standing[] memory page)
-    {
-        page = new Standing[](accounts.length);
-        uint256 until = uint256(period.last) + 1;
-        for (uint256 i; i < accounts.length; ++i) {
-            address account = accounts[i];
-            if (period.offCycle == 0) {
-                page[i].daysPaid = uint16(
-                    PaidDays.count(_workers[account], _unpaidDays[account], period.first, until)
-                );
-            } else if (_isPaidOffCycle[account][period.offCycle]) {
-                page[i].daysPaid = uint16(until - period.first);
-            }
-            if (page[i].daysPaid != 0) _findEntry(period, account, page[i]);
-        }
-    }
-
-    /// @dev Entries are in the order of their runs, but for runs that were due together. So the search
-    /// begins at the period's last run, and an old period costs little more than the latest.
-    function _findEntry(Period calldata period, address account, Standing memory found)
-        private
-        view
-    {
-        mapping(bool => uint24) storage latest = _latestRunOf[Bindings.key(period)];
-        uint24 run = latest[true] > latest[false] ? latest[true] : latest[false];
-        if (run == 0) return;
-        uint16 year = _runs[run].year;
-        _searchBack(period, account, year, _countUpTo(account, year, run), found);
-        if (found.entry.run != 0) return;
-        _searchBack(period, account, year, _countEntries(account, year), found);
-    }
-
-    function _searchBack(
-        Period calldata period,
-        address account,
-        uint16 year,
-        uint16 index,
-        Standing memory found
-    ) private view {
-        for (; year >= _runs[1].year; index = _countEntries(account, --year)) {
-            Year storage record = _years[account][year];
-            while (index != 0) {
-                Run storage run = _runs[record.entries[--index].run];
-                bool isFor = run.offCycle == period.offCycle
-                    && (period.offCycle != 0
-                        || run.first == period.first
-                        && run.last == period.last);
-                if (isFor && !record.isReversed[index]) {
-                    (found.entry, found.index) = (record.entries[index], index);
-                    return;
-                }
-            }
-        }
-    }
-
-    function _countEntries(address account, uint16 year) private view returns (uint16) {
-        return _countUpTo(account, year, type(uint24).max);
-    }
-
-    /// @dev By bisection, how many of a year's entries come before those of runs after this one.
-    function _countUpTo(address account, uint16 year, uint24 run) private view returns (uint16) {
-        (Year storage record, Worker storage worker) = (_years[account][year], _workers[account]);
-        if (year == worker.year && _isUpTo(record, worker.entries, run)) return worker.entries;
-        (uint256 count, uint256 step) = (0, 32);
-        while (_isUpTo(record, count + step, run)) count += step;
-        while ((step /= 2) != 0) if (_isUpTo(record, count + step, run)) count += step;
-        return uint16(count);
-    }
-
-    function _isUpTo(Year storage record, uint256 count, uint24 run) private view returns (bool) {
-        if (count == 0) return true;
-        uint24 last = record.entries[count - 1].run;
-        return last != 0 && last <= run;
     }
 }

@@ -6,13 +6,14 @@ import {Signatures} from "../lib/Signatures.sol";
 import {Typos} from "../lib/Typos.sol";
 import {Bindings} from "./Bindings.sol";
 import {EarlierReaders} from "./EarlierReaders.sol";
-import {Holder, SECRET_LIMBS, Worker} from "./Types.sol";
+import {Revivals} from "./Revivals.sol";
+import {Holder, SECRET_LIMBS, WorkerRecord} from "./Types.sol";
 
 /// @title A worker's keys, and moving to another after losing one
 /// @notice History, debts and tokens move only to an address that the worker named beforehand, or that
 /// was meant where one was mistyped. The employer has no part in it, or it could name itself. It can
 /// only dismiss, and hire a new address.
-abstract contract WorkerKeys is EarlierReaders {
+abstract contract WorkerKeys is EarlierReaders, Revivals {
     bytes32 private constant READER_TYPE =
         keccak256("PayrollReader(address account,address owner)");
 
@@ -26,7 +27,7 @@ abstract contract WorkerKeys is EarlierReaders {
     function setKeys(address account, address reader, address recovery, bytes calldata consent)
         external
     {
-        Worker storage worker = _own(account);
+        WorkerRecord storage worker = _own(account);
         bool isUseless = recovery == address(this) || recovery == _sender() || _isBacked()
             && recovery == address(_token);
         require(!isUseless, InvalidKey(recovery));
@@ -36,6 +37,8 @@ abstract contract WorkerKeys is EarlierReaders {
         if (recovery != worker.recovery && signer != address(0) && signer != _sender()) {
             _heirs[account][signer] = signer;
         }
+        // A change of reader repeats the spare unread, so only another one counts as named now.
+        if (recovery != worker.recovery) _renew(_workerNamings[account]);
         worker.recovery = recovery;
         _voidRelayed();
         _setReader(account, reader, consent);
@@ -56,10 +59,13 @@ abstract contract WorkerKeys is EarlierReaders {
     }
 
     /// @notice Makes the caller, whom the worker named for that, its owner, and hands it the worker's
-    /// tokens. The old key can do nothing more here.
+    /// tokens. The old key can do nothing more here. It may only announce that (`Revivals`).
     function recover(address account, address reader, bytes calldata consent) external {
-        (Worker storage worker, address sender) = (_workers[account], _sender());
-        require(_mayTakeOver(account, sender), NotTheWorker(sender));
+        (WorkerRecord storage worker, address sender) = (_workers[account], _sender());
+        if (!_wasMeant(account, sender)) {
+            require(Typos.means(worker.recovery, sender), NotTheWorker(sender));
+            if (!_servesNotice(_workerNamings[account], _activityOf(account))) return;
+        }
         _retireEarlierReader(account);
         address former = _ownerOf(account);
         _leftAt[account][former] = block.number;
@@ -117,10 +123,20 @@ abstract contract WorkerKeys is EarlierReaders {
         return _workerSecrets[account];
     }
 
+    function doubtOfRecovery(address account) external view returns (Doubt memory doubt) {
+        if (_workers[account].recovery == address(0)) return doubt;
+        return _doubt(_workerNamings[account], _activityOf(account));
+    }
+
+    /// @dev Rises when the owner collects, draws, spends or changes a key, and at each relayed call.
+    function _activityOf(address account) private view returns (uint256) {
+        address owner = _ownerOf(account);
+        return _nonces[owner] + (_isBacked() ? _token.activeAt(owner) : 0);
+    }
+
     /// @dev A key that was meant gets one turn, or it could undo its own recovery after a theft.
-    function _mayTakeOver(address account, address key) private view returns (bool) {
-        Worker storage worker = _workers[account];
-        if (Typos.means(worker.recovery, key)) return true;
+    function _wasMeant(address account, address key) private view returns (bool) {
+        WorkerRecord storage worker = _workers[account];
         bool isUnclaimed = worker.salaries != 0 && worker.owner == address(0);
         return isUnclaimed && key != account && Typos.means(account, key);
     }
@@ -155,7 +171,7 @@ abstract contract WorkerKeys is EarlierReaders {
     }
 
     function _setReader(address account, address reader, bytes calldata consent) private {
-        (Worker storage worker, address owner) = (_workers[account], _sender());
+        (WorkerRecord storage worker, address owner) = (_workers[account], _sender());
         if (reader != _readerOf(account)) {
             require(reader == owner || _hasConsented(account, reader, consent), InvalidKey(reader));
             require(Signatures.hasKey(reader), InvalidKey(reader));
@@ -186,7 +202,7 @@ abstract contract WorkerKeys is EarlierReaders {
     }
 
     function _showAll(address account, address reader) private {
-        Worker storage worker = _workers[account];
+        WorkerRecord storage worker = _workers[account];
         eint[5] memory values =
             [_salaryOf(account), worker.limit, worker.headroom, worker.owed, worker.drawnUnder];
         for (uint256 i; i < values.length; ++i) {

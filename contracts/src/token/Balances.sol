@@ -4,6 +4,7 @@ pragma solidity ^0.8.28;
 import {IAppRegistry, eint} from "../Veil.sol";
 import {Proxies} from "../upgrades/Proxies.sol";
 import {IERC20} from "./Assets.sol";
+import {Credits} from "./Credits.sol";
 import {Lineage} from "./Lineage.sol";
 import {QuotaReserve} from "./QuotaReserve.sol";
 
@@ -53,7 +54,7 @@ abstract contract Balances {
     uint64 public totalSupply;
     /// @notice The available balance. Unset until there was one.
     mapping(address account => eint) public confidentialBalanceOf;
-    mapping(address account => eint[]) internal _pending;
+    mapping(address account => Credits) internal _pending;
     /// @dev Were there one for each account, its processes could replace each other's for ever.
     mapping(address account => mapping(bytes32 id => Spend)) internal _spends;
     mapping(address account => mapping(bytes32 key => Movement)) internal _done;
@@ -116,17 +117,20 @@ abstract contract Balances {
     }
 
     function _credit(address from, address to, eint amount) internal {
-        _pending[to].push(_keep(amount, to));
+        _creditKept(from, to, amount.allowThis());
+    }
+
+    /// @dev For an amount that the token may use later.
+    function _creditKept(address from, address to, eint amount) internal {
+        _showReader(amount, to);
+        _pending[to].push(amount.allowReadForever(to));
         emit ConfidentialTransfer(from, to, amount);
     }
 
     /// @dev The last credit takes its place.
-    function _remove(address account, uint256 position) internal returns (eint removed) {
-        eint[] storage pending = _pending[account];
-        require(position < pending.length, StaleCredits());
-        removed = pending[position];
-        pending[position] = pending[pending.length - 1];
-        pending.pop();
+    function _remove(address account, uint256 position) internal returns (eint) {
+        require(position < _pending[account].length, StaleCredits());
+        return _pending[account].remove(position);
     }
 
     /// @dev Readies a value for storage: the token may use it later, and an account and its reader may read it.

@@ -4,6 +4,7 @@ pragma solidity ^0.8.28;
 import {eint} from "../Veil.sol";
 import {Signatures} from "../lib/Signatures.sol";
 import {Typos} from "../lib/Typos.sol";
+import {Credits} from "./Credits.sol";
 import {Lineage} from "./Lineage.sol";
 import {References} from "./References.sol";
 
@@ -37,13 +38,20 @@ abstract contract Keys is References {
 
     /// @notice Grants an account's reader up to 32 credits from position `first`. Anyone may.
     function showCredits(address account, uint256 first) external {
-        eint[] storage pending = _pending[account];
+        Credits storage pending = _pending[account];
         for (uint256 i = first; i < pending.length && i < first + CREDITS_PER_CALL; ++i) {
-            _showReader(pending[i], account);
+            _showReader(pending.get(i), account);
         }
     }
 
-    /// @notice The same for the amount of a transfer, which tells a repeat from another.
+    /// @notice Grants an account and its reader the available balance. Anyone may. After a `collect`
+    /// only a table's rule allows that, which nobody can show once the ledger has pruned its logs.
+    function showBalance(address account) external {
+        eint balance = confidentialBalanceOf[account];
+        if (balance.isInitialized()) _showReader(balance.allowReadForever(account), account);
+    }
+
+    /// @notice Grants an account's reader the amount of a transfer, which tells a repeat from another.
     function showMovement(address account, bytes32 key) external {
         Movement storage movement = _done[account][key];
         if (movement.kind == Kind.Transfer) _showReader(movement.amount, account);
@@ -122,7 +130,7 @@ abstract contract Keys is References {
         return selector == this.claim.selector || selector == this.setReader.selector
             || selector == this.showCredits.selector || selector == this.showMovement.selector
             || selector == this.dedicate.selector || selector == this.moveToWallet.selector
-            || selector == this.keepSecret.selector;
+            || selector == this.keepSecret.selector || selector == this.showBalance.selector;
     }
 
     function _setReader(address account, address reader) private {

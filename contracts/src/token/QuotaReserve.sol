@@ -15,8 +15,13 @@ library QuotaReserve {
     /// @dev Enough to take the pay in, and spend it in several parts.
     uint256 private constant CALLS_PER_PAYOUT = 8;
 
-    function notePayout(Rights storage rights, address firm, address to) internal {
-        if (_quotas().grantorOf(firm).hasQuota) rights.left[to] = CALLS_PER_PAYOUT;
+    function hasQuota(address firm) internal view returns (bool) {
+        return _quotas().grantorOf(firm).hasQuota;
+    }
+
+    /// @notice For a payout by a firm that has a quota.
+    function notePayout(Rights storage rights, address to) internal {
+        rights.left[to] = CALLS_PER_PAYOUT;
     }
 
     /// @notice Whether the next program of `account` is sponsored.

@@ -1,12 +1,14 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {IAppRegistry, Program, Term, Veil, eint} from "../Veil.sol";
+import {IAppRegistry, Program, Results, Term, Veil, eint} from "../Veil.sol";
 import {Restores} from "../lib/Restores.sol";
 import {Signatures} from "../lib/Signatures.sol";
+import {Table, Tables} from "../lib/Tables.sol";
 import {Releases} from "../upgrades/Releases.sol";
 import {CODE_VERSION, Upgradeable} from "../upgrades/Upgradeable.sol";
 import {Assets, IERC20} from "./Assets.sol";
+import {Credits} from "./Credits.sol";
 import {Keys} from "./Keys.sol";
 import {QuotaReserve} from "./QuotaReserve.sol";
 
@@ -194,14 +196,14 @@ contract Token is Keys, Upgradeable {
     /// and one balance have room for. From then on the firm accounts for them.
     function take() external onlyFirm returns (uint64 deposited, eint[] memory credits) {
         (deposited, _deposited[msg.sender]) = (_deposited[msg.sender], 0);
-        eint[] storage pending = _pending[msg.sender];
+        Credits storage pending = _pending[msg.sender];
         credits = new eint[](CREDITS_PER_CALL);
         (uint256 count, uint256 bound) = (0, 0);
         while (count < CREDITS_PER_CALL && pending.length != 0) {
-            eint top = pending[pending.length - 1];
+            eint top = pending.get(pending.length - 1);
             if ((bound += top.bound()) > BALANCE_BOUND && count != 0) break;
             credits[count++] = top.allowTransient(msg.sender);
-            pending.pop();
+            pending.remove(pending.length - 1);
         }
         assembly ("memory-safe") {
             mstore(credits, count)
@@ -210,16 +212,53 @@ contract Token is Keys, Upgradeable {
 
     /// @notice Pays out of what a firm has taken. The firm has proved that it holds `amount`, and
     /// that this is not negative.
-    function credit(address to, eint amount) public onlyFirm {
-        require(amount.bound() <= MAX_CREDIT_BOUND, CreditTooWide());
-        _reserve.notePayout(msg.sender, to);
-        _credit(msg.sender, to, amount);
+    /// @dev The firm has lent `amount`, or has shared the table that keeps it.
+    function credit(address to, eint amount) external onlyFirm {
+        _creditFromFirm(to, amount, QuotaReserve.hasQuota(msg.sender));
     }
 
-    /// @notice The same and `noteActive`, for the gas of one call.
-    function creditActive(address to, eint amount) external {
-        credit(to, amount);
+    /// @notice The same for each of a funding's payees whose amount is set.
+    function creditAll(address[6] calldata to, eint[6] calldata amounts) external onlyFirm {
+        bool hasQuota = QuotaReserve.hasQuota(msg.sender);
+        for (uint256 i; i < amounts.length; ++i) {
+            if (amounts[i].isInitialized()) _creditFromFirm(to[i], amounts[i], hasQuota);
+        }
+    }
+
+    /// @notice The same for a worker who has asked for it itself. So it goes straight into the
+    /// available balance, unless that has no room.
+    /// @param collected What it has had of `funded`, or unset.
+    /// @param reader May read the amount too.
+    function collect(address to, eint funded, eint collected, address reader)
+        external
+        onlyFirm
+        returns (eint amount)
+    {
+        uint256 bound = uint256(funded.bound()) + collected.bound();
+        require(bound <= MAX_CREDIT_BOUND, CreditTooWide());
+        if (QuotaReserve.hasQuota(msg.sender)) _reserve.notePayout(to);
         _noteActive(to);
+
+        eint balance = confidentialBalanceOf[to];
+        Table memory table;
+        (table.accounts, table.reader) = (new address[](1), readerOf[to]);
+        table.accounts[0] = to;
+        // Step 0 is zero, for what is unset. Step 1 is the amount, and step 2 the new balance.
+        table.shared = abi.encode(funded, _or(collected, funded), _or(balance, funded));
+        table.code = hex"010000000000000000" hex"0301000000" hex"0200000001";
+        if (collected.isInitialized()) (table.code[12], table.code[13]) = (0x01, 0x01);
+        if (balance.isInitialized()) (table.code[15], table.code[16]) = (0x01, 0x02);
+        (table.rowSteps, table.kept, table.rowGrants, table.readerGrants) = (3, 6, 6, 6);
+        Results memory results = Veil.runTable(table, _reserve.admit(to));
+
+        amount = results.valueAt(0, 1);
+        if (reader != to && reader != table.reader) amount.allowReadForever(reader);
+        if (bound + balance.bound() > BALANCE_BOUND) {
+            _creditKept(msg.sender, to, amount);
+        } else {
+            confidentialBalanceOf[to] = results.valueAt(0, 2);
+            emit ConfidentialTransfer(msg.sender, to, amount);
+        }
     }
 
     /// @notice What `applyPending` has yet to make available.
@@ -235,7 +274,7 @@ contract Token is Keys, Upgradeable {
         uint256 left = first < total ? total - first : 0;
         page = new eint[](count < left ? count : left);
         for (uint256 i; i < page.length; ++i) {
-            page[i] = _pending[account][first + i];
+            page[i] = _pending[account].get(first + i);
         }
     }
 
@@ -268,7 +307,7 @@ contract Token is Keys, Upgradeable {
 
     /// @param arguments The asset's address. Whoever creates a token gains no power over it.
     function _initialize(address decryption, Releases, bytes calldata arguments) internal override {
-        Veil.connect(decryption);
+        Veil.connectForTables(decryption);
         _registry = IAppRegistry(msg.sender);
         asset = abi.decode(arguments, (IERC20));
         require(address(asset).code.length != 0 && asset.decimals() == decimals, UnfitAsset());
@@ -277,6 +316,17 @@ contract Token is Keys, Upgradeable {
         catch {
             revert UnfitAsset();
         }
+    }
+
+    function _creditFromFirm(address to, eint amount, bool hasQuota) private {
+        require(amount.bound() <= MAX_CREDIT_BOUND, CreditTooWide());
+        if (hasQuota) _reserve.notePayout(to);
+        if (!Tables.isInTable(eint.unwrap(amount))) amount.allowThis();
+        _creditKept(msg.sender, to, amount);
+    }
+
+    function _or(eint value, eint other) private pure returns (eint) {
+        return value.isInitialized() ? value : other;
     }
 
     function _newSpend(bytes32 key, Kind kind, address to, uint64 shown)

@@ -20,8 +20,13 @@ library Proxies {
     {
         (, bytes32 madeFrom) = registry.originOf(account);
         (, bytes32 proxy) = registry.originOf(address(this));
-        return madeFrom == proxy && _wordAt(account, NAME_OFFSET) == name
-            && uint256(_wordAt(account, RELEASES_OFFSET)) == uint160(address(releases));
+        return madeFrom == proxy && nameOf(account, releases) == name;
+    }
+
+    /// @notice The name under which a `Proxy` runs the code of `releases`. Zero if it runs another's.
+    function nameOf(address proxy, Releases releases) internal view returns (bytes32) {
+        bool isOurs = uint256(_wordAt(proxy, RELEASES_OFFSET)) == uint160(address(releases));
+        return isOurs ? _wordAt(proxy, NAME_OFFSET) : bytes32(0);
     }
 
     /// @notice Whose code the caller runs. It is zero until the caller's constructor has ended.

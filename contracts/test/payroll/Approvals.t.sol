@@ -2,22 +2,19 @@
 pragma solidity ^0.8.28;
 
 import {eint} from "../../src/Veil.sol";
-import {Signatures} from "../../src/lib/Signatures.sol";
-import {IERC1271} from "../../src/lib/Signatures.sol";
+import {IERC1271, Signatures} from "../../src/lib/Signatures.sol";
 import {Approvals} from "../../src/payroll/Approvals.sol";
 import {Bindings} from "../../src/payroll/Bindings.sol";
 import {Credit} from "../../src/payroll/Credit.sol";
 import {Disclosures} from "../../src/payroll/Disclosures.sol";
 import {Firm} from "../../src/payroll/Firm.sol";
 import {Founding} from "../../src/payroll/Founding.sol";
-import {Fundings} from "../../src/payroll/Fundings.sol";
 import {Offices} from "../../src/payroll/Offices.sol";
-import {Posting} from "../../src/payroll/Posting.sol";
 import {Reissues} from "../../src/payroll/Reissues.sol";
 import {Reversals} from "../../src/payroll/Reversals.sol";
 import {Staffing} from "../../src/payroll/Staffing.sol";
 import {State} from "../../src/payroll/State.sol";
-import {NET, Officers, Profile, Rates} from "../../src/payroll/Types.sol";
+import {NET, Officers, Payment, Profile, Rates} from "../../src/payroll/Types.sol";
 import {WorkerKeys} from "../../src/payroll/WorkerKeys.sol";
 import {Vm, vm} from "../support/Test.sol";
 import {Office} from "./Office.sol";
@@ -53,8 +50,8 @@ contract FirmApprovalsTest is Office {
             _newLimit(1),
             _dismissal(BOB),
             _depositing(0, 1, true),
-            _paying(_day(0), _bonus(_day(0), ANN, 1)),
-            abi.encodeCall(Reversals.reverse, (0, _bonus(_day(0), ANN, 1))),
+            _paying(_day(0), _bonus(ANN, 1)),
+            abi.encodeCall(Reversals.reverse, (0, _of(ANN))),
             abi.encodeCall(Staffing.closeDebt, (BOB)),
             abi.encodeCall(Staffing.setProfiles, (new Staffing.NewProfile[](1))),
             abi.encodeCall(Founding.setRates, (Rates(0, 0, 0, 0))),
@@ -71,9 +68,7 @@ contract FirmApprovalsTest is Office {
             abi.encodeCall(Disclosures.showYear, (2027, _only(BOB))),
             abi.encodeCall(Disclosures.showRun, (1)),
             abi.encodeCall(Staffing.showTerms, (_only(BOB))),
-            abi.encodeCall(
-                Fundings.requestFunding, (firm.summary().treasury, new Fundings.Witness[](1))
-            ),
+            _requesting(_alone(0)),
             abi.encodeCall(Approvals.cancel, (0))
         ];
         for (uint256 i; i < calls.length; ++i) {
@@ -109,7 +104,7 @@ contract FirmApprovalsTest is Office {
     function testFuzz_aStepThatIsChangedAnywhereDoesNothingElse(uint256 position, uint8 flip)
         public
     {
-        bytes memory step = _approved(_paying(_day(0), _bonus(_day(0), ANN, 7)));
+        bytes memory step = _approved(_paying(_day(0), _bonus(ANN, 7)));
         step[position % step.length] ^= bytes1(flip | 1);
         if (!_try(step)) return;
         vm.assertEq(_balance(ANN), 500_007 * NET_RATE);
@@ -137,7 +132,7 @@ contract FirmApprovalsTest is Office {
             abi.encodeCall(Founding.startYear, (2028)),
             _hiring(OUTSIDER, SALARY, LIMIT),
             _dismissal(BOB),
-            _paying(_day(0), _bonus(_day(0), ANN, 0))
+            _paying(_day(0), _bonus(ANN, 0))
         ];
         for (uint256 first; first < 6; ++first) {
             bytes[7] memory held;
@@ -152,7 +147,7 @@ contract FirmApprovalsTest is Office {
     }
 
     function test_nothingThatAWorkerDoesVoidsAnApprovedRun() public {
-        bytes memory step = _approved(_paying(_day(0), _bonus(_day(0), ANN, 0)));
+        bytes memory step = _approved(_paying(_day(0), _bonus(ANN, 0)));
         _advance(LIMIT, 0);
         _loseAnnsKey();
         _send(step);
@@ -244,9 +239,8 @@ contract FirmApprovalsTest is Office {
 
     function test_aRecoveryMovesHistoryNamesAndDebts() public {
         _setProfile(ANN, 12);
-        eint[] memory first =
-            _pay(_day(0), _items(_day(0), ANN, [uint32(1), 2, 3, 4, 5, 6, 7, 8], 0));
-        Posting.Payment memory paid = _last();
+        eint[] memory first = _pay(_day(0), _items(ANN, [uint32(1), 2, 3, 4, 5, 6, 7, 8], 0));
+        Payment memory paid = _last();
         _pay(1, ANN, 0);
         _startYear(2028);
         _advance(60_000, 40_000);

@@ -3,7 +3,6 @@ pragma solidity ^0.8.28;
 
 import {eint} from "../../src/Veil.sol";
 import {Bindings} from "../../src/payroll/Bindings.sol";
-import {Fundings} from "../../src/payroll/Fundings.sol";
 import {Treasury} from "../../src/payroll/Treasury.sol";
 import {Run} from "../../src/payroll/Types.sol";
 import {TestDollar} from "../../src/token/TestDollar.sol";
@@ -11,7 +10,7 @@ import {Token} from "../../src/token/Token.sol";
 import {Releases} from "../../src/upgrades/Releases.sol";
 import {vm} from "../support/Test.sol";
 import {Tokens} from "../support/Tokens.sol";
-import {Office} from "./Office.sol";
+import {Office, Witness} from "./Office.sol";
 
 /// @dev The same firm, backed by a token. Its treasury starts empty, and so lacks Ann's reserve.
 abstract contract BackedOffice is Office {
@@ -27,7 +26,7 @@ abstract contract BackedOffice is Office {
         assembly {
             mstore(add(codes, 64), create(0, add(code, 32), mload(code)))
         }
-        releases = new Releases(_listOf("payroll", "token"), codes, "");
+        releases = _releases(_listOf("payroll", "token"), codes);
         dollar = new TestDollar(address(0), address(this));
         dollar.topUp(_only(address(this)), 2 ** 63);
         token = Token(_proxy(releases, "token", abi.encode(dollar)));
@@ -70,11 +69,11 @@ abstract contract BackedOffice is Office {
     }
 
     /// @dev The true ones, if that is not negative.
-    function _witnesses() internal returns (Fundings.Witness[] memory witnesses) {
+    function _witnesses() internal returns (Witness[] memory witnesses) {
         (int256[7] memory due, uint256 regular, uint256 itemised) =
             ([int256(0), 0, 0, 0, 0, 0, 0], 0, 0);
         for (uint24 number = firm.summary().runs; number > firm.summary().fundedRuns; --number) {
-            Run memory run = firm.runOf(number);
+            Run memory run = _runOf(number);
             if (run.payments == 0) continue;
             if (run.isItemised) itemised = 6;
             else (regular, due[0]) = (1, due[0] + _open(run.books[0], firmsReader) / CENT);
@@ -83,17 +82,17 @@ abstract contract BackedOffice is Office {
             }
         }
         uint256 reserves = firm.summary().reserved.bound() > 255 ? 1 : 0;
-        witnesses = new Fundings.Witness[](1 + regular + itemised + reserves);
-        witnesses[0] = _witness(uint64(uint256(_free())), 8);
-        if (reserves == 1) witnesses[witnesses.length - 1] = _witness(uint256(_reserved()), 8);
-        if (regular == 1) witnesses[1] = _witness(uint256(due[0]), 6);
+        witnesses = new Witness[](1 + regular + itemised + reserves);
+        witnesses[0] = Witness(uint64(uint256(_free())), 8);
+        if (reserves == 1) witnesses[witnesses.length - 1] = Witness(uint256(_reserved()), 8);
+        if (regular == 1) witnesses[1] = Witness(uint256(due[0]), 6);
         for (uint256 i = 1; i <= itemised; ++i) {
-            witnesses[regular + i] = _witness(uint256(due[i]), 8);
+            witnesses[regular + i] = Witness(uint256(due[i]), 8);
         }
     }
 
     function _requestFunding() internal returns (eint[] memory) {
-        return firm.requestFunding(firm.summary().treasury, _witnesses());
+        return _requestFunding(_witnesses());
     }
 
     function _fund() internal virtual override returns (int256 deposited) {
@@ -105,7 +104,7 @@ abstract contract BackedOffice is Office {
     function _collect(address account) internal returns (int256) {
         int256 before = _tokens(account);
         vm.prank(account);
-        firm.collect(account, account, new eint[](0));
+        firm.collect(account, account);
         _assertRelayable();
         return _tokens(account) - before;
     }

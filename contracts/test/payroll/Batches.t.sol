@@ -2,17 +2,15 @@
 pragma solidity ^0.8.28;
 
 import {eint} from "../../src/Veil.sol";
-import {Approvals} from "../../src/payroll/Approvals.sol";
 import {Bindings} from "../../src/payroll/Bindings.sol";
 import {Coverage} from "../../src/payroll/Coverage.sol";
 import {Credit} from "../../src/payroll/Credit.sol";
-import {Hints} from "../../src/payroll/Hints.sol";
 import {Payments} from "../../src/payroll/Payments.sol";
-import {Posting} from "../../src/payroll/Posting.sol";
 import {Staffing} from "../../src/payroll/Staffing.sol";
 import {Claim, Cover, Worker} from "../../src/payroll/Types.sol";
 import {vm} from "../support/Test.sol";
 import {BackedOffice} from "./BackedOffice.sol";
+import {Pay, Witness} from "./Office.sol";
 
 /// @dev The dearest batch of each kind, against the gas that the client's `batching.rs` allows it.
 /// forge-config: default.isolate = true
@@ -37,27 +35,24 @@ contract FirmBatchesTest is BackedOffice {
     }
 
     function test_regularPayThatBeginsAYearAndInstalments() public {
-        _assertEachTakesAtMost(_payingAll(false), 600_000);
+        _assertEachTakesAtMost(_payingAll(false), 430_000);
     }
 
     function test_itemisedPayThatBeginsAYearAndInstalments() public {
-        _assertEachTakesAtMost(_payingAll(true), 1_300_000);
+        _assertEachTakesAtMost(_payingAll(true), 600_000);
     }
 
-    function test_aProposalsPayLateInTheYearWhoseSumsComeBesideIt() public {
-        (Posting.Payment[] memory payments, Hints.Hint[] memory hints) =
-            (new Posting.Payment[](STAFF), new Hints.Hint[](STAFF));
-        for (uint256 day = 400; day < 412; ++day) {
+    function test_laterPayOfWorkersWhoWereEachLastPaidInAnotherBatch() public {
+        for (uint256 day = 400; day < 403; ++day) {
             for (uint256 i; i < STAFF; ++i) {
-                payments[i] = _bonus(_day(day), _worker(i), 0);
-                bytes memory sums = abi.encodePacked(firm.sumsOf(_worker(i), 0));
-                hints[i] = Hints.Hint(_worker(i), abi.decode(sums, (eint[8])));
+                _pay(day, _worker(i), 0);
             }
-            bytes memory step =
-                _approved(abi.encodeCall(Payments.pay, (_day(day), false, 0, payments)));
-            _send(this.withSums(step, hints));
-            vm.assertLe(vm.lastCallGas().used / STAFF, day < 402 ? 600_000 : 400_000);
         }
+        Pay[] memory pays = new Pay[](STAFF);
+        for (uint256 i; i < STAFF; ++i) {
+            pays[i] = _bonus(_worker(i), 0);
+        }
+        _assertEachTakesAtMost(_paying(_day(403), pays), 165_000);
     }
 
     function test_hiresWithLimitsAndTheLongestNames() public {
@@ -99,23 +94,11 @@ contract FirmBatchesTest is BackedOffice {
     }
 
     function test_aStepCanRefuseToPassOverADebtThatIsNew() public {
-        eint net = _netOfItems(_items(_day(400), _worker(0), [uint32(1), 0, 0, 0, 0, 0, 0, 0], 0));
+        Pay memory pay = _items(_worker(0), [uint32(1), 0, 0, 0, 0, 0, 0, 0], 0);
+        eint net = _netOfItems(_withOwnNet(_day(400), pay));
         firm.checkCovers(_only(ANN), net.listOf());
         bytes memory check = abi.encodeCall(Coverage.checkCovers, (_only(_worker(0)), net.listOf()));
         _fails(OUTSIDER, check, Coverage.CoverMissing.selector);
-    }
-
-    function withSums(bytes calldata data, Hints.Hint[] calldata hints)
-        external
-        pure
-        returns (bytes memory)
-    {
-        (
-            Approvals.Approval memory approval,
-            bytes[2] memory signatures,
-            Approvals.Step memory step
-        ) = abi.decode(data[4:], (Approvals.Approval, bytes[2], Approvals.Step));
-        return abi.encodeCall(Approvals.executeWithSums, (approval, signatures, step, hints));
     }
 
     /// @dev A call of its own, so that its memory is freed.
@@ -134,26 +117,26 @@ contract FirmBatchesTest is BackedOffice {
     function _payWeeks() internal virtual {}
 
     function _payingAll(bool isItemised) private returns (bytes memory) {
-        Posting.Payment[] memory payments = new Posting.Payment[](STAFF);
+        Pay[] memory pays = new Pay[](STAFF);
         for (uint256 i; i < STAFF; ++i) {
-            payments[i] = isItemised ? _coveredItems(_worker(i)) : _bonus(_day(400), _worker(i), 0);
-            (payments[i].sums, payments[i].note) =
-            (firm.sumsOf(_worker(i), 0), _encrypt(0, 1, ANN, ANN));
+            pays[i] = isItemised ? _coveredItems(_worker(i)) : _bonus(_worker(i), 0);
+            pays[i].note = _encrypt(0, 1, ANN, ANN);
         }
-        return abi.encodeCall(Payments.payHeld, (_day(400), isItemised, 1, payments));
+        Payments.Batch memory batch = _batch(_day(400), pays, new Witness[](0));
+        batch.isHeld = true;
+        return _paying(batch);
     }
 
-    function _coveredItems(address account) private returns (Posting.Payment memory payment) {
-        payment = _items(_day(400), account, [uint32(LIMIT / 2), 1, 1, 1, 1, 1, 1, 1], 0);
+    function _coveredItems(address account) private returns (Pay memory pay) {
+        pay = _withOwnNet(_day(400), _items(account, [uint32(LIMIT / 2), 1, 1, 1, 1, 1, 1, 1], 0));
         (Worker memory worker,) = firm.workerOf(account);
         Coverage.CoverProof memory proof;
-        (proof.pay, proof.period) = (payment.inputs[0], _day(400));
-        _cover(account, Claim(_netOfItems(payment), worker.limit, Cover(5_000, 10_000)), proof);
+        (proof.pay, proof.period) = (pay.net, _day(400));
+        _cover(account, Claim(_netOfItems(pay), worker.limit, Cover(5_000, 10_000)), proof);
     }
 
-    function _netOfItems(Posting.Payment memory payment) private view returns (eint) {
-        return
-            _handleOf(address(firm), payment.inputs[0], 4, Bindings.pay(_day(400), payment.account));
+    function _netOfItems(Pay memory pay) private view returns (eint) {
+        return _handleOf(address(firm), pay.net, 4, Bindings.pay(_day(400), pay.account));
     }
 
     /// @dev The claim must leave no slack.
@@ -181,12 +164,11 @@ contract FirmBatchesTest is BackedOffice {
 contract FirmLateBatchesTest is FirmBatchesTest {
     /// @dev A call of its own, so that its memory is freed.
     function payDay(uint256 day) external {
-        Posting.Payment[] memory payments = new Posting.Payment[](STAFF);
+        Pay[] memory payments = new Pay[](STAFF);
         for (uint256 i; i < STAFF; ++i) {
-            payments[i] = _bonus(_day(day), _worker(i), 0);
-            payments[i].sums = firm.sumsOf(_worker(i), 0);
+            payments[i] = _bonus(_worker(i), 0);
         }
-        _do(abi.encodeCall(Payments.pay, (_day(day), false, 1, payments)));
+        _do(_paying(_day(day), payments));
         _fund();
     }
 

@@ -7,12 +7,12 @@ import {Coverage} from "../../src/payroll/Coverage.sol";
 import {Founding} from "../../src/payroll/Founding.sol";
 import {Fundings} from "../../src/payroll/Fundings.sol";
 import {Idempotency} from "../../src/payroll/Idempotency.sol";
-import {Posting} from "../../src/payroll/Posting.sol";
+import {Repeats} from "../../src/payroll/Repeats.sol";
 import {Reversals} from "../../src/payroll/Reversals.sol";
 import {State} from "../../src/payroll/State.sol";
-import {Claim, Cover, GROSS, NET, Period, Rates, Run} from "../../src/payroll/Types.sol";
+import {Claim, Cover, GROSS, NET, Payment, Period, Rates, Run} from "../../src/payroll/Types.sol";
 import {vm} from "../support/Test.sol";
-import {Office} from "./Office.sol";
+import {Office, Pay} from "./Office.sol";
 
 /// @dev Itemised payments, reversals, and the funding that ends the time for those.
 /// forge-config: default.isolate = true
@@ -46,7 +46,7 @@ contract FirmCorrectionsTest is Office {
         _fund();
         _refuse(abi.encodeCall(Reversals.reverse, (0, _last())), Reversals.NotDue.selector);
         uint32[8] memory lines = [uint32(257_480), 90_200, 20_500, 25_420, 16_400, 0, 0, 0];
-        eint[] memory slip = _pay(_day(1), _items(_day(1), ANN, lines, -90_000));
+        eint[] memory slip = _pay(_day(1), _items(ANN, lines, -90_000));
         vm.assertEq(_open(slip[GROSS], ANN), 410_000 * 10_000);
         vm.assertEq(_open(slip[BONUS_TO_DATE], ANN), 0);
         vm.assertEq(_open(slip[TO_DATE + NET], ANN), 1_000_000 * NET_RATE);
@@ -54,35 +54,31 @@ contract FirmCorrectionsTest is Office {
 
     function test_onlyTheVeryPaymentIsReversedAndOnlyOnce() public {
         _pay(0, BOB, 5);
-        Posting.Payment memory bobs = _last();
+        Payment memory bobs = _last();
         _pay(0, ANN, 5);
-        Posting.Payment memory paid = _last();
-        _refuse(
-            abi.encodeCall(Reversals.reverse, (0, _bonus(_day(0), ANN, 1e9))),
-            Posting.UnknownPayment.selector
-        );
-        _refuse(abi.encodeCall(Reversals.reverse, (1, paid)), Posting.UnknownPayment.selector);
+        Payment memory paid = _last();
+        Payment memory other = Payment(ANN, bobs.inputs, "");
+        _refuse(abi.encodeCall(Reversals.reverse, (0, other)), Repeats.UnknownPayment.selector);
+        _refuse(abi.encodeCall(Reversals.reverse, (0, _of(ANN))), Repeats.UnknownPayment.selector);
+        _refuse(abi.encodeCall(Reversals.reverse, (1, paid)), Repeats.UnknownPayment.selector);
         _reverse(0, paid);
-        _pay(_day(0), paid);
+        _pay(0, ANN, 5);
         _refuse(abi.encodeCall(Reversals.reverse, (0, paid)), Reversals.AlreadyReversed.selector);
+        _refuse(abi.encodeCall(Reversals.reverse, (1, paid)), Repeats.UnknownPayment.selector);
         _reverse(0, bobs);
         vm.assertEq(firm.runOf(1).payments, 1);
         vm.assertEq(_open(firm.runOf(1).books[GROSS], address(this)), 500_005 * 10_000);
 
-        _pay(_day(1), paid = _items(_day(1), ANN, [uint32(1), 2, 3, 4, 5, 6, 7, 8], 0));
-        for (uint256 i; i < 9; ++i) {
-            paid = _last();
-            paid.inputs[i] = _bonus(_day(1), ANN, 1e9).inputs[0];
-            _refuse(abi.encodeCall(Reversals.reverse, (2, paid)), Posting.UnknownPayment.selector);
-        }
+        _pay(_day(1), _items(ANN, [uint32(1), 2, 3, 4, 5, 6, 7, 8], 0));
+        _refuse(abi.encodeCall(Reversals.reverse, (2, paid)), Repeats.UnknownPayment.selector);
     }
 
     function test_neitherAResendNorASecondTabBringsAReversedPaymentBack() public {
-        Posting.Payment memory mistake = _bonus(_day(0), ANN, 1e9);
-        bytes memory first = _approved(_paying(_day(0), mistake));
-        bytes memory second = _approved(_paying(_day(0), mistake));
+        bytes memory mistake = _paying(_day(0), _bonus(ANN, 1e9));
+        (bytes memory first, bytes memory second) = (_approved(mistake), _approved(mistake));
         _send(first);
-        _reverse(0, mistake);
+        _remember(ANN);
+        _reverse(0, _last());
         _send(first);
         _fails(OUTSIDER, second, State.StaleTerms.selector);
         vm.assertEq(_balance(ANN), 0);
@@ -93,7 +89,7 @@ contract FirmCorrectionsTest is Office {
         _pay(0, ANN, 1e9);
         bytes memory reversal = abi.encodeCall(Reversals.reverse, (0, _last()));
         (bytes memory held, bytes memory early) =
-            (_approved(reversal), _approved(_paying(_day(0), _bonus(_day(0), ANN, 5))));
+            (_approved(reversal), _approved(_paying(_day(0), _bonus(ANN, 5))));
         _do(reversal);
         _fails(OUTSIDER, early, State.StaleTerms.selector);
         _pay(0, ANN, 5);
@@ -105,7 +101,7 @@ contract FirmCorrectionsTest is Office {
     function test_aReaderAlonePaysJustWhatWasApprovedAndCovered() public {
         _do(_depositing(_newKey(), SALARY, false));
         _pay(0, ANN, 0);
-        bytes memory unsent = _approved(_paying(_day(0), _bonus(_day(0), BOB, 0)));
+        bytes memory unsent = _approved(_paying(_day(0), _bonus(BOB, 0)));
         vm.assertEq(firm.summary().officers.reader, address(this));
         _fund();
         vm.assertTrue(firm.summary().fundedRuns == 1 && _treasury() == 0);
@@ -131,7 +127,7 @@ contract FirmCorrectionsTest is Office {
 
         _setSalary(SALARY, 6_000);
         _pay(0, ANN, 0);
-        Posting.Payment memory instalment = _last();
+        Payment memory instalment = _last();
         _pay(1, ANN, 0);
         _reverse(1, instalment);
         vm.assertEq(_leftToRepay(), 60_000 * 6_000);
@@ -144,11 +140,11 @@ contract FirmCorrectionsTest is Office {
     function test_anItemisedPaymentRepaysOnlyWhatItsNetIsProvedToCoverOfTheLimit() public {
         _advance(60_000, 40_000);
         uint32[8] memory lines = [uint32(25_000), 0, 0, 0, 0, 0, 0, 0];
-        vm.assertEq(_open(_pay(_day(0), _items(_day(0), ANN, lines, 0))[NET], ANN), 25_000 * 10_000);
+        vm.assertEq(_open(_pay(_day(0), _items(ANN, lines, 0))[NET], ANN), 25_000 * 10_000);
 
-        Posting.Payment memory payment = _items(_day(1), ANN, lines, 0);
+        Pay memory payment = _withOwnNet(_day(1), _items(ANN, lines, 0));
         Coverage.CoverProof memory proof;
-        (proof.pay, proof.period) = (payment.inputs[0], _day(1));
+        (proof.pay, proof.period) = (payment.net, _day(1));
         Claim memory claim = _future(proof, Bindings.pay(_day(1), ANN), Cover(2_501, 10_000));
         eint check = _claim(address(this), claim, proof, 0);
         vm.assertFalse(_try(abi.encodeCall(Coverage.confirmCover, (check, _attest(check)))));
@@ -173,15 +169,8 @@ contract FirmCorrectionsTest is Office {
     function test_aProofFundsOnlyTheTreasuryThatItWasMadeForAndShowsOnlyZeros() public {
         _do(_depositing(_newKey(), SALARY + 77_777, false));
         _pay(0, ANN, 0);
-        eint basis = firm.summary().treasury;
-        int256[8] memory limbs = _openLimbs(basis, address(this));
-        for (uint256 i; i < 8; ++i) {
-            limbs[i] -= _bytesOf(777_770_000)[i];
-        }
-        bytes[] memory carries = _sealAll(_carries(limbs, 8, 2), 7, Bindings.firm());
-        Fundings.Witness[] memory free =
-            _alone(Fundings.Witness(_seal(777_770_000, 8, Bindings.firm()), carries));
-        eint[] memory checks = firm.requestFunding(basis, free);
+        bytes memory request = _requesting(_alone(777_770_000));
+        eint[] memory checks = _requestFunding(777_770_000);
         vm.assertEq(
             keccak256(abi.encode(_openLimbs(checks[0], OUTSIDER))), keccak256(new bytes(256))
         );
@@ -190,11 +179,7 @@ contract FirmCorrectionsTest is Office {
         uint256 snapshot = vm.snapshotState();
         _pay(0, BOB, 0);
         _fails(OUTSIDER, finalize, Fundings.StaleTreasury.selector);
-        _fails(
-            BOSS,
-            abi.encodeCall(Fundings.requestFunding, (basis, free)),
-            Fundings.StaleTreasury.selector
-        );
+        _fails(BOSS, request, Fundings.StaleTreasury.selector);
         vm.revertToState(snapshot);
         _send(finalize);
         _pay(0, BOB, 0);
@@ -222,7 +207,7 @@ contract FirmCorrectionsTest is Office {
         for (uint256 i; i < 6; ++i) {
             lines[i] = cents * int16(factors[i]);
         }
-        _enter(period, _bonus(period, ANN, bonus), lines);
+        _enter(period, _bonus(ANN, bonus), lines);
     }
 
     function _payItemised(Period memory period, uint256 seed) private {
@@ -234,15 +219,13 @@ contract FirmCorrectionsTest is Office {
                 * 10_000;
             lines[i < 7 ? GROSS : NET] += micros;
         }
-        _enter(period, _items(period, ANN, cents, lines[6] = int32(uint32(seed >> 9))), lines);
+        _enter(period, _items(ANN, cents, lines[6] = int32(uint32(seed >> 9))), lines);
     }
 
-    function _enter(Period memory period, Posting.Payment memory payment, int256[10] memory lines)
-        private
-    {
+    function _enter(Period memory period, Pay memory payment, int256[10] memory lines) private {
         _compare(_pay(period, payment), lines, 1);
         _dueLines.push(lines);
-        _dueCalls.push(abi.encode(_ann().entries - 1, payment));
+        _dueCalls.push(abi.encode(_ann().entries - 1, _last()));
         Run memory run = firm.runOf(firm.summary().runs);
         for (uint256 i; i < (run.isItemised ? 10 : 7); ++i) {
             vm.assertEq(_open(run.books[i], address(this)), i == 6 ? _held : lines[i]);
@@ -251,8 +234,7 @@ contract FirmCorrectionsTest is Office {
 
     function _reverseAny(uint256 pick) private {
         if (_dueCalls.length == 0 || _dueCalls[pick %= _dueCalls.length].length == 0) return;
-        (uint16 index, Posting.Payment memory payment) =
-            abi.decode(_dueCalls[pick], (uint16, Posting.Payment));
+        (uint16 index, Payment memory payment) = abi.decode(_dueCalls[pick], (uint16, Payment));
         delete _dueCalls[pick];
         _compare(_reverse(index, payment), _dueLines[pick], -1);
     }

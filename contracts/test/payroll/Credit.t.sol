@@ -7,12 +7,12 @@ import {Coverage} from "../../src/payroll/Coverage.sol";
 import {Credit} from "../../src/payroll/Credit.sol";
 import {Fundings} from "../../src/payroll/Fundings.sol";
 import {Idempotency} from "../../src/payroll/Idempotency.sol";
-import {Posting} from "../../src/payroll/Posting.sol";
+import {Payments} from "../../src/payroll/Payments.sol";
 import {Staffing} from "../../src/payroll/Staffing.sol";
 import {State} from "../../src/payroll/State.sol";
 import {Claim, Cover, Period} from "../../src/payroll/Types.sol";
 import {vm} from "../support/Test.sol";
-import {Office} from "./Office.sol";
+import {Office, Pay} from "./Office.sol";
 
 /// forge-config: default.isolate = true
 /// forge-config: default.fuzz.runs = 64
@@ -165,9 +165,12 @@ contract FirmCreditTest is Office {
     function test_anEmployerCannotHaveAWorkersDrawTakenAsAnythingThatItCanRead() public {
         Credit.AdvanceRequest memory request = _request(61_234, LIMIT - 61_234);
         _settle(_ask(request));
-        Posting.Payment memory payment;
-        (payment.account, payment.inputs) = (ANN, _one(request.draw));
-        if (_try(_approved(_paying(Period(0, 0, "worker"), payment)))) vm.assertEq(_treasury(), 0);
+        Payments.Batch memory batch = _batch(Period(0, 0, "worker"), _bonus(ANN, 0));
+        batch.inputs = request.draw;
+        if (_try(_approved(_paying(batch)))) vm.assertEq(_treasury(), 0);
+        Pay memory pay = _items(ANN, [uint32(0), 0, 0, 0, 0, 0, 0, 0], 0);
+        pay.net = request.draw;
+        if (_try(_approved(_paying(Period(0, 0, "worker"), pay)))) vm.assertEq(_treasury(), 0);
 
         Coverage.CoverProof memory proof;
         (proof.pay, proof.slack) = (request.draw, _seal(0, 6, Bindings.firm()));

@@ -6,12 +6,11 @@ import {Bindings} from "../../src/payroll/Bindings.sol";
 import {Coverage} from "../../src/payroll/Coverage.sol";
 import {Credit} from "../../src/payroll/Credit.sol";
 import {Debts} from "../../src/payroll/Debts.sol";
-import {Posting} from "../../src/payroll/Posting.sol";
 import {Staffing} from "../../src/payroll/Staffing.sol";
 import {State} from "../../src/payroll/State.sol";
 import {Claim, Cover, GROSS, NET} from "../../src/payroll/Types.sol";
 import {vm} from "../support/Test.sol";
-import {Office} from "./Office.sol";
+import {Office, Pay} from "./Office.sol";
 
 /// @dev No debt vanishes, and the employer reads one only by bearing all of it.
 /// forge-config: default.isolate = true
@@ -36,15 +35,23 @@ contract FirmDebtsTest is Office {
         _refuse(closing, Staffing.NoDebt.selector);
     }
 
-    function test_aRunsBooksAreTheSameHandlesWhateverWasAdvanced() public {
-        Posting.Payment memory payment = _bonus(_day(1), ANN, 0);
+    function test_aRunsBooksHaveTheSameLimbsWhateverWasAdvanced() public {
+        Pay memory payment = _bonus(ANN, 0);
         uint256 snapshot = vm.snapshotState();
         _pay(_day(1), payment);
-        bytes32 withoutDebt = keccak256(abi.encode(firm.runOf(1).books));
+        bytes32 withoutDebt = _limbsOfBooks();
         vm.revertToState(snapshot);
         _advance(60_000, 40_000);
         _pay(_day(1), payment);
-        vm.assertEq(keccak256(abi.encode(firm.runOf(1).books)), withoutDebt);
+        vm.assertEq(_limbsOfBooks(), withoutDebt);
+    }
+
+    function _limbsOfBooks() private returns (bytes32 hash) {
+        for (uint256 i; i < 7; ++i) {
+            eint total = firm.runOf(1).books[i];
+            int256[8] memory limbs = _openLimbs(total, address(this));
+            hash = keccak256(abi.encode(hash, limbs, total.width(), total.bound()));
+        }
     }
 
     function test_aDebtDoesNotShowTheAdvancesThatMadeIt() public {

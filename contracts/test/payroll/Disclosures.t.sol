@@ -52,8 +52,7 @@ contract FirmDisclosuresTest is Office {
     }
 
     function test_anAuditorReadsAnItemisedRunUntilAnyOfficerRevokesThat() public {
-        eint[] memory slip =
-            _pay(_day(0), _items(_day(0), ANN, [uint32(1), 2, 3, 4, 5, 600, 7, 8], 0));
+        eint[] memory slip = _pay(_day(0), _items(ANN, [uint32(1), 2, 3, 4, 5, 600, 7, 8], 0));
         eint[] memory figures = _showRun();
         _assertShowsOnly(figures[7], 600 * 10_000);
         eint total = firm.runOf(1).books[NET];

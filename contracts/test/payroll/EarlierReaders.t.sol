@@ -6,6 +6,7 @@ import {eint} from "../../src/Veil.sol";
 import {Disclosures} from "../../src/payroll/Disclosures.sol";
 import {EarlierReaders} from "../../src/payroll/EarlierReaders.sol";
 import {Founding} from "../../src/payroll/Founding.sol";
+import {Fundings} from "../../src/payroll/Fundings.sol";
 import {Offices} from "../../src/payroll/Offices.sol";
 import {State} from "../../src/payroll/State.sol";
 import {Holder, NET, Officers} from "../../src/payroll/Types.sol";
@@ -15,10 +16,10 @@ import {Keys} from "../../src/token/Keys.sol";
 import {Token} from "../../src/token/Token.sol";
 import {vm} from "../support/Test.sol";
 import {Tokens} from "../support/Tokens.sol";
-import {BackedOffice} from "./BackedOffice.sol";
+import {EarlierOffice} from "./EarlierOffice.sol";
 
 /// @dev Wallets whose readers got their money under the code of 45467612, and then this code.
-contract FirmEarlierReadersTest is BackedOffice {
+contract FirmEarlierReadersTest is EarlierOffice {
     uint256 private constant OLD_KEY = 9;
     address private constant SPARE = address(0x5ba4e);
 
@@ -26,7 +27,6 @@ contract FirmEarlierReadersTest is BackedOffice {
     address private other = address(new Wallet(BOSS));
     address private old = vm.addr(OLD_KEY);
     address private next = vm.addr(10);
-    bool private isReleased;
 
     function setUp() public override {
         super.setUp();
@@ -84,7 +84,7 @@ contract FirmEarlierReadersTest is BackedOffice {
         uint256 activeAt = token.activeAt(old);
         vm.roll(vm.getBlockNumber() + 1);
         vm.startPrank(old);
-        firm.collect(old, old, new eint[](0));
+        firm.collect(old, old);
         firm.setKeys(old, old, OUTSIDER, "");
         vm.startPrank(OUTSIDER);
         firm.recover(old, OUTSIDER, "");
@@ -122,9 +122,25 @@ contract FirmEarlierReadersTest is BackedOffice {
         bytes memory funding = _finalizing(_requestFunding());
         vm.stopPrank();
         _releaseThisCode();
-        _send(funding);
+        _fails(wallet, funding, Fundings.StaleTreasury.selector);
+        _nameReaderAndFund();
         vm.assertEq(_tokens(old), 500);
         vm.assertEq(_tokens(wallet), int256(SALARY) * (10_000 - NET_RATE) + 700 * CENT);
+    }
+
+    function test_aLeakedReaderFinishesNoFundingWhoseHourHasPassed() public {
+        _deposit(1e12);
+        _do(_handover(Officers(wallet, address(0), firmsReader = old), [BOSS_KEY, 0]));
+        _do(_withdrawing("out", OUTSIDER, 700));
+        vm.startPrank(old);
+        bytes memory funding = _finalizing(_requestFunding());
+        vm.stopPrank();
+        _releaseThisCode();
+        vm.warp(block.timestamp + 61 minutes);
+        _fails(old, funding, Fundings.StaleTreasury.selector);
+        _fails(old, _requesting(_alone(0)), State.ReaderOutdated.selector);
+        _nameReaderAndFund();
+        vm.assertEq(_tokens(OUTSIDER), 700 * CENT);
     }
 
     function test_nothingIsTakenFromAKeyThatWasOnlyNamedUntilItSaysSo() public {
@@ -181,7 +197,9 @@ contract FirmEarlierReadersTest is BackedOffice {
         _work(wallet, Holder.Wallet);
         _releaseThisCode();
         eint[] memory slip = _pay(0, wallet, 0);
-        _assertGrantedAsOneList(slip, wallet);
+        for (uint256 i; i < slip.length; ++i) {
+            vm.assertTrue(_accessOf(slip[i], wallet).isPermanent);
+        }
         vm.assertFalse(_canRead(slip[NET], old));
         _fund();
         vm.assertEq(_collect(wallet), int256(SALARY) * NET_RATE);
@@ -233,6 +251,15 @@ contract FirmEarlierReadersTest is BackedOffice {
         vm.assertFalse(firm.canRecoverTokens(wallet, old));
     }
 
+    function _nameReaderAndFund() private {
+        vm.startPrank(wallet);
+        firm.nameReader(firmsReader = next);
+        if (firm.summary().runs != 0) firm.showRun(1);
+        firm.release(firm.dues().version);
+        _send(_finalizing(_requestFunding()));
+        vm.stopPrank();
+    }
+
     function _employ(address employer, bool isDedicated) private {
         _do(_handover(Officers(employer, address(0), old), [BOSS_KEY, 0]));
         if (!isDedicated) return;
@@ -271,29 +298,10 @@ contract FirmEarlierReadersTest is BackedOffice {
         vm.assertTrue(!succeeded && bytes4(reason) == refusal);
     }
 
-    function _artifact(string memory name) internal view override returns (bytes memory) {
-        if (isReleased || keccak256(bytes(name)) == keccak256("Proxy")) {
-            return super._artifact(name);
-        }
-        return vm.parseBytes(vm.readFile(string.concat("released/45467612/", name, ".bin")));
-    }
-
-    function _deployModules() internal override returns (address module) {
-        if (isReleased) return super._deployModules();
-        string[6] memory modules = ["Readers", "Staff", "Money", "Views", "Payments", "Office"];
-        bytes32 hash;
-        for (uint256 i; i < modules.length; ++i) {
-            (module, hash) = _deployModule(_artifact(string.concat("Firm", modules[i])), hash);
-        }
-    }
-
-    function _releaseThisCode() private {
-        isReleased = true;
-        (address tokens,) = _deployModule(_artifact("Token"), 0);
-        address payroll = _deployModules();
-        vm.startPrank(names.committees());
-        names.release("payroll", payroll);
-        names.release("token", tokens);
-        vm.stopPrank();
+    function _earlierCode() internal pure override returns (string memory, string[] memory list) {
+        list = new string[](6);
+        (list[0], list[1], list[2], list[3], list[4], list[5]) =
+        ("Readers", "Staff", "Money", "Views", "Payments", "Office");
+        return ("45467612", list);
     }
 }

@@ -9,9 +9,7 @@ import {Collecting} from "../../src/payroll/Collecting.sol";
 import {Credit} from "../../src/payroll/Credit.sol";
 import {Disclosures} from "../../src/payroll/Disclosures.sol";
 import {Founding} from "../../src/payroll/Founding.sol";
-import {Fundings} from "../../src/payroll/Fundings.sol";
 import {Holds} from "../../src/payroll/Holds.sol";
-import {Posting} from "../../src/payroll/Posting.sol";
 import {Reissues} from "../../src/payroll/Reissues.sol";
 import {Reserves} from "../../src/payroll/Reserves.sol";
 import {Reversals} from "../../src/payroll/Reversals.sol";
@@ -116,7 +114,7 @@ contract FirmFeaturesTest is BackedOffice {
     function goOn() external {
         _book(BOB, -int256(SALARY + 999_999));
         _byApproval(abi.encodeCall(Reversals.reverse, (1, _last())));
-        _byApproval(_paying(_day(1), _bonus(_day(1), ANN, 5)));
+        _byApproval(_paying(_day(1), _bonus(ANN, 5)));
         _byInsiders(abi.encodeCall(Disclosures.showRun, (1)));
         vm.assertEq(_open(firm.runOf(1).books[0], firmsReader), int256(2 * SALARY + 7) * CENT);
         _draw(1);
@@ -138,7 +136,7 @@ contract FirmFeaturesTest is BackedOffice {
         _finish();
         annsTokens += annsNet;
         (address to,) = firm.keysOf(ANN);
-        _byWorker(abi.encodeCall(Collecting.collect, (ANN, to, new eint[](0))));
+        _byWorker(abi.encodeCall(Collecting.collect, (ANN, to)));
         vm.assertEq(_collect(BOB), int256(2 * SALARY) * NET_RATE);
         vm.assertEq(_tokens(_payee(0)), gross / CENT * 2_200);
         address[5] memory parties = [ANN, _party(SPARE), _party(ANNS_READER), BOB, OUTSIDER];
@@ -201,9 +199,8 @@ contract FirmFeaturesTest is BackedOffice {
 
     function _payOne(uint256 day, address account, uint256 bonus) private {
         _book(account, int256(SALARY + bonus));
-        Posting.Payment memory payment = _bonus(_day(day), account, bonus);
-        lastPayment = abi.encode(payment);
-        _byApproval(_paying(_day(day), payment));
+        _byApproval(_paying(_day(day), _bonus(account, bonus)));
+        _remember(account);
     }
 
     function _book(address account, int256 cents) private {
@@ -212,10 +209,7 @@ contract FirmFeaturesTest is BackedOffice {
     }
 
     function _finish() private {
-        Fundings.Witness[] memory witnesses =
-            isBacked ? _witnesses() : _alone(_witness(uint256(treasury), 8));
-        bytes memory request =
-            abi.encodeCall(Fundings.requestFunding, (firm.summary().treasury, witnesses));
+        bytes memory request = _requesting(isBacked ? _witnesses() : _alone(uint256(treasury)));
         eint[] memory checks = abi.decode(_by([employer, reader, 0], request), (eint[]));
         _byOfficers(abi.encodeCall(Holds.release, (firm.dues().version)));
         _byAnyone(_finalizing(checks));

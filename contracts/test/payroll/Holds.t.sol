@@ -41,7 +41,7 @@ contract FirmHoldsTest is BackedOffice {
         _hold(0, BOB);
         bytes memory release = abi.encodeCall(Holds.release, (firm.dues().version));
         bytes[3] memory changes = [
-            _paying(_day(0), _bonus(_day(0), ANN, 0)),
+            _paying(_day(0), _bonus(ANN, 0)),
             abi.encodeCall(Reversals.reverse, (0, _last())),
             _withdrawing("key", BOSS, 1)
         ];

@@ -6,13 +6,13 @@ import {eint} from "../../src/Veil.sol";
 import {Credit} from "../../src/payroll/Credit.sol";
 import {Fundings} from "../../src/payroll/Fundings.sol";
 import {Holds} from "../../src/payroll/Holds.sol";
-import {Posting} from "../../src/payroll/Posting.sol";
 import {Staffing} from "../../src/payroll/Staffing.sol";
 import {State} from "../../src/payroll/State.sol";
 import {Officers} from "../../src/payroll/Types.sol";
 import {Token} from "../../src/token/Token.sol";
 import {vm} from "../support/Test.sol";
 import {BackedOffice} from "./BackedOffice.sol";
+import {Pay} from "./Office.sol";
 
 /// @dev What may and may not happen between a request and its end.
 contract FirmInFlightTest is BackedOffice {
@@ -115,7 +115,7 @@ contract FirmInFlightTest is BackedOffice {
     }
 
     function test_noNoteIsTooLongToRead() public {
-        Posting.Payment memory payment = _bonus(_day(0), ANN, 0);
+        Pay memory payment = _bonus(ANN, 0);
         payment.note = new bytes(1_025);
         _refuse(_paying(_day(0), payment), State.TextTooLong.selector);
     }

@@ -3,13 +3,13 @@ pragma solidity ^0.8.28;
 
 import {Veil, eint} from "../../src/Veil.sol";
 import {Backing} from "../../src/payroll/Backing.sol";
+import {Bindings} from "../../src/payroll/Bindings.sol";
 import {Collecting} from "../../src/payroll/Collecting.sol";
 import {Credit} from "../../src/payroll/Credit.sol";
 import {Founding} from "../../src/payroll/Founding.sol";
 import {Fundings} from "../../src/payroll/Fundings.sol";
 import {Idempotency} from "../../src/payroll/Idempotency.sol";
 import {Payments} from "../../src/payroll/Payments.sol";
-import {Posting} from "../../src/payroll/Posting.sol";
 import {Reversals} from "../../src/payroll/Reversals.sol";
 import {State} from "../../src/payroll/State.sol";
 import {Treasury} from "../../src/payroll/Treasury.sol";
@@ -20,6 +20,7 @@ import {Releases} from "../../src/upgrades/Releases.sol";
 import {vm} from "../support/Test.sol";
 import {Tokens} from "../support/Tokens.sol";
 import {BackedOffice} from "./BackedOffice.sol";
+import {Witness} from "./Office.sol";
 
 /// @dev Code that asks a token for money. It can run behind a proxy, or leave any code in its place.
 contract Minter {
@@ -45,7 +46,7 @@ contract FirmMoneyTest is BackedOffice {
     function test_aWorkerIsPaidCollectsAndUnwrapsAndEachPayeeGetsItsShare() public {
         _deposit(20_000e6);
         _pay(0, ANN, 12_345);
-        _pay(_day(0), _items(_day(0), BOB, [uint32(100), 1, 2, 3, 4, 5, 6, 7], 0));
+        _pay(_day(0), _items(BOB, [uint32(100), 1, 2, 3, 4, 5, 6, 7], 0));
         vm.assertTrue(_collect(ANN) == 0 && _tokens(_payee(0)) == 0);
         _fund();
         _remitAll();
@@ -58,9 +59,9 @@ contract FirmMoneyTest is BackedOffice {
         vm.assertEq(_reserved(), RESERVE);
         vm.assertTrue(_collect(BOB) == 107 * CENT && _collect(BOB) == 0);
         vm.assertEq(_collect(ANN), 512_345 * NET_RATE);
-        vm.assertFalse(_canRead(Tokens.credits(token, ANN)[0], address(this)));
+        vm.assertFalse(_canRead(token.confidentialBalanceOf(ANN), address(this)));
+        vm.assertEq(Tokens.credits(token, ANN).length, 0);
 
-        Tokens.applyAll(token, ANN);
         vm.startPrank(ANN);
         Token.Proof memory proof;
         (proof.balance, proof.carries) = (token.confidentialBalanceOf(ANN), new bytes[](2));
@@ -77,10 +78,8 @@ contract FirmMoneyTest is BackedOffice {
             uint256 snapshot = vm.snapshotState();
             _pay(0, ANN, i == 0 ? 255 : 0);
             _pay(0, BOB, i == 0 ? 255 : 510);
-            _pay(_day(1), _items(_day(1), ANN, [0, i == 0 ? uint32(255) : 0, 0, 0, 0, 0, 0, 0], 0));
-            _pay(
-                _day(1), _items(_day(1), BOB, [0, i == 0 ? uint32(255) : 510, 0, 0, 0, 0, 0, 0], 0)
-            );
+            _pay(_day(1), _items(ANN, [0, i == 0 ? uint32(255) : 0, 0, 0, 0, 0, 0, 0], 0));
+            _pay(_day(1), _items(BOB, [0, i == 0 ? uint32(255) : 510, 0, 0, 0, 0, 0, 0], 0));
             _fund();
             seen[i] =
                 keccak256(abi.encode(_openLimbs(Tokens.credits(token, _payee(0))[0], _payee(0))));
@@ -142,16 +141,13 @@ contract FirmMoneyTest is BackedOffice {
     function test_aFundingWithAnyFalseOrMissingWitnessPaysNobody() public {
         _deposit(20_000e6);
         _pay(0, ANN, 0);
-        _pay(_day(0), _items(_day(0), BOB, [uint32(100), 1, 2, 3, 4, 5, 6, 7], 0));
-        eint basis = firm.summary().treasury;
+        _pay(_day(0), _items(BOB, [uint32(100), 1, 2, 3, 4, 5, 6, 7], 0));
         for (uint256 i; i < 9; ++i) {
-            Fundings.Witness[] memory witnesses = _witnesses();
-            witnesses[i] = _witness(1e12, i == 1 ? 6 : 8);
-            _fails(BOSS, _finalizing(firm.requestFunding(basis, witnesses)), UNKNOWN_SIGNER);
+            Witness[] memory witnesses = _witnesses();
+            witnesses[i].value = 1e12;
+            _fails(BOSS, _finalizing(_requestFunding(witnesses)), UNKNOWN_SIGNER);
         }
-        bytes memory short =
-            abi.encodeCall(Fundings.requestFunding, (basis, _alone(_witnesses()[0])));
-        _fails(BOSS, short, State.LengthMismatch.selector);
+        _fails(BOSS, _requesting(_alone(uint256(_free()))), Veil.ForeignInput.selector);
         eint[] memory checks = _requestFunding();
         _fails(BOSS, _finalizing(checks[0].listOf()), Fundings.StaleTreasury.selector);
         _send(_finalizing(checks));
@@ -163,7 +159,7 @@ contract FirmMoneyTest is BackedOffice {
         _pay(0, ANN, 0);
         bytes memory finalize = _finalizing(_requestFunding());
         bytes[5] memory changes = [
-            _paying(_day(0), _bonus(_day(0), BOB, 0)),
+            _paying(_day(0), _bonus(BOB, 0)),
             abi.encodeCall(Reversals.reverse, (0, _last())),
             _newLimit(LIMIT + 1),
             _withdrawing("key", BOSS, 1),
@@ -180,13 +176,13 @@ contract FirmMoneyTest is BackedOffice {
         _refuse(changes[1], Reversals.NotDue.selector);
     }
 
-    function test_aProofDoesNotOutliveAFundingThatBringsItsTreasuryBack() public {
+    function test_aProofDoesNotOutliveAFundingAndShowingItAgainBringsNoTreasuryBack() public {
         _fund();
-        Fundings.Witness[] memory empty = _witnesses();
-        _send(_finalizing(firm.requestFunding(firm.summary().treasury, empty)));
+        bytes memory empty = _sealBatch(_witnesses(), Bindings.firm());
+        _send(_finalizing(firm.requestFunding(firm.summary().treasury, empty, false, 0)));
         (eint basis, bytes memory old) = (firm.summary().treasury, _finalizing(_requestFunding()));
-        _send(_finalizing(firm.requestFunding(basis, empty)));
-        vm.assertEq(eint.unwrap(firm.summary().treasury), eint.unwrap(basis));
+        _send(_finalizing(firm.requestFunding(basis, empty, false, 0)));
+        vm.assertFalse(eint.unwrap(firm.summary().treasury) == eint.unwrap(basis));
         _fails(BOSS, old, Fundings.StaleTreasury.selector);
     }
 
@@ -200,7 +196,7 @@ contract FirmMoneyTest is BackedOffice {
         _startYear(2028);
         _pay(400, BOB, 2);
         _reverse(0, _last());
-        _pay(_day(401), _items(_day(401), BOB, [uint32(9), 0, 0, 0, 0, 0, 0, 0], 0));
+        _pay(_day(401), _items(BOB, [uint32(9), 0, 0, 0, 0, 0, 0, 0], 0));
         _do(_dismissal(BOB));
         vm.prank(BOSS);
         firm.revokeAccess(address(token));
@@ -213,7 +209,7 @@ contract FirmMoneyTest is BackedOffice {
     function test_onlyItsOwnerCollectsForAWorkerAndTheMoneyGoesToAKey() public {
         _pay(0, ANN, 0);
         _fund();
-        bytes memory collect = abi.encodeCall(Collecting.collect, (ANN, ANN, new eint[](0)));
+        bytes memory collect = abi.encodeCall(Collecting.collect, (ANN, ANN));
         _fails(BOSS, collect, State.NotTheWorker.selector);
         _refuse(collect, State.NotTheWorker.selector);
 
@@ -229,7 +225,7 @@ contract FirmMoneyTest is BackedOffice {
         firm.recover(ANN, vm.addr(9), _consentToRead(9, ANN, wallet));
         _fails(OUTSIDER, _relayed(ANN, ANN_KEY, collect), State.NotTheWorker.selector);
         vm.prank(wallet);
-        firm.collect(ANN, wallet, new eint[](0));
+        firm.collect(ANN, wallet);
         vm.assertTrue(_tokens(wallet) == NET_PAY && _tokens(ANN) + _tokens(vm.addr(9)) == 0);
     }
 
@@ -287,14 +283,14 @@ contract FirmMoneyTest is BackedOffice {
         for (uint256 day; day < 32; ++day) {
             this.payItemised(day);
         }
-        _refuse(_paying(_day(32), _bonus(_day(32), BOB, 0)), Payments.TooManyRunsDue.selector);
+        _refuse(_paying(_day(32), _bonus(BOB, 0)), Payments.TooManyRunsDue.selector);
         _requestFunding();
         vm.assertLe(vm.lastCallGas().used, 2 ** 23);
     }
 
     /// @dev A call of its own, so that its memory is freed.
     function payItemised(uint256 day) external {
-        _pay(_day(day), _items(_day(day), BOB, [uint32(1), 1, 1, 1, 1, 1, 1, 1], 0));
+        _pay(_day(day), _items(BOB, [uint32(1), 1, 1, 1, 1, 1, 1, 1], 0));
     }
 
     /// @dev The registry's record is of another constructor, and the code is the very same.

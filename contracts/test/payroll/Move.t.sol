@@ -3,7 +3,7 @@ pragma solidity ^0.8.28;
 
 import {Approvals} from "../../src/payroll/Approvals.sol";
 import {Bindings} from "../../src/payroll/Bindings.sol";
-import {Firm, Module} from "../../src/payroll/Firm.sol";
+import {Firm} from "../../src/payroll/Firm.sol";
 import {Founding} from "../../src/payroll/Founding.sol";
 import {Idempotency} from "../../src/payroll/Idempotency.sol";
 import {Payments} from "../../src/payroll/Payments.sol";
@@ -31,7 +31,7 @@ contract FirmMoveTest is Office {
 
     function test_noDayIsPaidInBothFirms() public {
         bytes memory finish = abi.encodeCall(Founding.finishMove, (NEW_YEAR + 31));
-        _refuse(_paying(_day(31), _bonus(_day(31), ANN, 0)), State.StillMoving.selector);
+        _refuse(_paying(_day(31), _bonus(ANN, 0)), State.StillMoving.selector);
         _assertCannotDraw(State.StillMoving.selector);
         _refuse(finish, Founding.StillInOldFirm.selector);
         _dismissInOld(ANN);
@@ -39,10 +39,7 @@ contract FirmMoveTest is Office {
 
         vm.assertEq(firm.summary().year, 2028);
         _refuse(abi.encodeCall(Founding.finishMove, (0)), Founding.NotMoving.selector);
-        _refuse(
-            _paying(_days(30, 58), _bonus(_days(30, 58), ANN, 0)),
-            Payments.PaidByPredecessor.selector
-        );
+        _refuse(_paying(_days(30, 58), _bonus(ANN, 0)), Payments.PaidByPredecessor.selector);
         vm.assertEq(_netOf(31), 500_000 * NET_RATE);
     }
 
@@ -116,7 +113,7 @@ contract FirmMoveTest is Office {
         vm.prank(names.committees());
         names.release("payroll", code);
         vm.assertEq(_open(_pay(1, ANN, 0)[BALANCE_LINE], ANN), 1_000_000 * NET_RATE);
-        _fails(BOSS, hex"12345678", Module.UnknownFunction.selector);
+        _fails(BOSS, hex"12345678", Firm.UnknownFunction.selector);
         firm = Firm(code);
         signers[0] = 0;
         _refuse(_dismissal(ANN), Approvals.NotSignedBy.selector);

@@ -1,11 +1,14 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {Rosters} from "../../src/committees/Rosters.sol";
 import {eint} from "../../src/Veil.sol";
+import {Rosters} from "../../src/committees/Rosters.sol";
+import {TableRuns} from "../../src/executor/TableRuns.sol";
 import {Op} from "../../src/lib/Handles.sol";
+import {Tables} from "../../src/lib/Tables.sol";
 import {Approvals} from "../../src/payroll/Approvals.sol";
 import {Bindings} from "../../src/payroll/Bindings.sol";
+import {Bookkeeping} from "../../src/payroll/Bookkeeping.sol";
 import {Coverage} from "../../src/payroll/Coverage.sol";
 import {Credit} from "../../src/payroll/Credit.sol";
 import {Firm} from "../../src/payroll/Firm.sol";
@@ -13,15 +16,40 @@ import {Founding} from "../../src/payroll/Founding.sol";
 import {Fundings} from "../../src/payroll/Fundings.sol";
 import {Offices} from "../../src/payroll/Offices.sol";
 import {Payments} from "../../src/payroll/Payments.sol";
-import {Posting} from "../../src/payroll/Posting.sol";
 import {Reversals} from "../../src/payroll/Reversals.sol";
 import {Staffing} from "../../src/payroll/Staffing.sol";
 import {Treasury} from "../../src/payroll/Treasury.sol";
-import {Claim, Cover, NET, Officers, Period, Rates, Worker} from "../../src/payroll/Types.sol";
+import {
+    Claim,
+    Cover,
+    NET,
+    Officers,
+    Payment,
+    Period,
+    Posting,
+    Rates,
+    Run,
+    Worker
+} from "../../src/payroll/Types.sol";
 import {Releases} from "../../src/upgrades/Releases.sol";
 import {Network} from "../support/Network.sol";
+import {TableEvent, TableTrace} from "../support/TableTrace.sol";
 import {Vm, vm} from "../support/Test.sol";
 import {Step, Trace} from "../support/Trace.sol";
+
+/// @dev One worker's row of a batch, in the clear.
+struct Pay {
+    address account;
+    uint256[] cents;
+    /// @dev An itemised net that stands alone, or nothing.
+    bytes net;
+    bytes note;
+}
+
+struct Witness {
+    uint256 value;
+    uint8 limbs;
+}
 
 /// @dev A firm with Ann and Bob on its books. Its reader, and whoever sends its transactions, is the test.
 abstract contract Office is Network {
@@ -50,8 +78,10 @@ abstract contract Office is Network {
     /// @dev The keys that sign approvals. Zero signs nothing.
     uint256[2] internal signers;
     address internal firmsReader = address(this);
-    /// @dev The latest that `_pay` made.
+    /// @dev Names the latest that `_pay` made.
     bytes internal lastPayment;
+    /// @dev The proofs of batches fail while this is set.
+    bool internal spoilsProofs;
     uint256 private _serial;
     mapping(bytes32 handle => bool) private _isHonest;
 
@@ -66,13 +96,30 @@ abstract contract Office is Network {
     }
 
     function _release(address payroll) internal virtual returns (Releases) {
-        return new Releases(_listOf("payroll"), _only(payroll), "");
+        return _releases(_listOf("payroll"), _only(payroll));
+    }
+
+    function _releases(bytes32[] memory list, address[] memory codes)
+        internal
+        virtual
+        returns (Releases)
+    {
+        return new Releases(list, codes, "");
     }
 
     /// @dev From the bytes that ship, which also keeps them out of every test's own code.
     function _deployModules() internal virtual returns (address module) {
-        string[7] memory modules =
-            ["Keys", "Readers", "Staff", "Money", "Views", "Payments", "Office"];
+        string[9] memory modules = [
+            "Keys",
+            "Corrections",
+            "Records",
+            "Views",
+            "Staff",
+            "Readers",
+            "Money",
+            "Payments",
+            "Office"
+        ];
         bytes32 next;
         for (uint256 i; i < modules.length; ++i) {
             (module, next) = _deployModule(_artifact(string.concat("Firm", modules[i])), next);
@@ -139,12 +186,13 @@ abstract contract Office is Network {
     {
         uint256 context = uint256(uint160(sender)) << 8 | limbs;
         bytes32 hash =
-            keccak256(abi.encode(block.chainid, executor, app, 0, keccak256(input), context));
+            keccak256(abi.encode(block.chainid, firstExecutor, app, 0, keccak256(input), context));
         return eint.wrap(bytes25(hash) | bytes32(uint256(limbs) << 48 | 255));
     }
 
-    function _apply(Step memory step) internal view override returns (int256) {
-        return step.op == Op.Input && !_isHonest[step.result] ? int256(0) : super._apply(step);
+    function _apply(Step memory step) internal view virtual override returns (int256) {
+        bool isAlone = step.op == Op.Input && !Tables.isInTable(step.result);
+        return isAlone && !_isHonest[step.result] ? int256(0) : super._apply(step);
     }
 
     // Approvals
@@ -349,41 +397,91 @@ abstract contract Office is Network {
         return Period(uint16(NEW_YEAR + first), uint16(NEW_YEAR + last), 0);
     }
 
-    function _bonus(Period memory period, address account, uint256 cents)
-        internal
-        returns (Posting.Payment memory payment)
-    {
-        payment.account = account;
-        payment.inputs = _one(_seal(cents, 4, Bindings.pay(period, account)));
+    function _bonus(address account, uint256 cents) internal pure returns (Pay memory pay) {
+        (pay.account, pay.cents) = (account, new uint256[](1));
+        pay.cents[0] = cents;
     }
 
-    function _items(Period memory period, address account, uint32[8] memory cents, int256 bonus)
+    function _items(address account, uint32[8] memory cents, int256 bonus)
         internal
-        returns (Posting.Payment memory payment)
+        pure
+        returns (Pay memory pay)
     {
-        (payment.account, payment.inputs) = (account, new bytes[](9));
+        (pay.account, pay.cents) = (account, new uint256[](9));
         for (uint256 i; i < 9; ++i) {
-            payment.inputs[i] = _seal(
-                i < 8 ? cents[i] : uint256(bonus + 2 ** 31), 4, Bindings.pay(period, account)
-            );
+            pay.cents[i] = i < 8 ? cents[i] : uint256(bonus + 2 ** 31);
         }
     }
 
-    function _paying(Period memory period, Posting.Payment memory payment)
+    /// @dev Takes an itemised net out of the batch's proof, as a client does for a worker with credit.
+    function _withOwnNet(Period memory period, Pay memory pay) internal returns (Pay memory) {
+        (pay.net, pay.cents[0]) = (_seal(pay.cents[0], 4, Bindings.pay(period, pay.account)), 0);
+        return pay;
+    }
+
+    function _sealBatch(Witness[] memory amounts, address sender) internal returns (bytes memory) {
+        (uint256[] memory values, uint8[] memory widths) =
+            (new uint256[](amounts.length), new uint8[](amounts.length));
+        for (uint256 i; i < amounts.length; ++i) {
+            (values[i], widths[i]) = (amounts[i].value, amounts[i].limbs);
+        }
+        return _encryptBatch(values, widths, address(firm), sender, !spoilsProofs);
+    }
+
+    function _batch(Period memory period, Pay[] memory pays, Witness[] memory witnesses)
         internal
-        pure
-        returns (bytes memory)
+        returns (Payments.Batch memory batch)
     {
-        Posting.Payment[] memory payments = new Posting.Payment[](1);
-        payments[0] = payment;
-        return abi.encodeCall(Payments.pay, (period, payment.inputs.length != 1, 0, payments));
+        uint256 each = pays[0].cents.length;
+        (batch.period, batch.isItemised) = (period, each != 1);
+        batch.accounts = new address[](pays.length);
+        Witness[] memory amounts = new Witness[](pays.length * each + witnesses.length);
+        for (uint256 i; i < pays.length; ++i) {
+            batch.accounts[i] = pays[i].account;
+            for (uint256 j; j < each; ++j) {
+                amounts[i * each + j] = Witness(pays[i].cents[j], 4);
+            }
+            if (pays[i].net.length != 0) {
+                if (batch.nets.length == 0) batch.nets = new bytes[](pays.length);
+                batch.nets[i] = pays[i].net;
+            }
+            if (pays[i].note.length != 0) {
+                if (batch.notes.length == 0) batch.notes = new bytes[](pays.length);
+                batch.notes[i] = pays[i].note;
+            }
+        }
+        for (uint256 i; i < witnesses.length; ++i) {
+            amounts[pays.length * each + i] = witnesses[i];
+        }
+        bytes32 accounts = keccak256(abi.encodePacked(batch.accounts));
+        bytes32 sender = keccak256(abi.encode(Bindings.key(period), accounts));
+        batch.inputs = _sealBatch(amounts, address(uint160(uint256(sender))));
+    }
+
+    function _batch(Period memory period, Pay memory pay) internal returns (Payments.Batch memory) {
+        Pay[] memory pays = new Pay[](1);
+        pays[0] = pay;
+        return _batch(period, pays, new Witness[](0));
+    }
+
+    function _paying(Payments.Batch memory batch) internal pure returns (bytes memory) {
+        return abi.encodeCall(Payments.pay, (batch));
+    }
+
+    function _paying(Period memory period, Pay[] memory pays) internal returns (bytes memory) {
+        return _paying(_batch(period, pays, new Witness[](0)));
+    }
+
+    function _paying(Period memory period, Pay memory pay) internal returns (bytes memory) {
+        return _paying(_batch(period, pay));
     }
 
     /// @dev Pays a salary, and holds its run.
     function _hold(uint256 day, address account) internal {
-        Posting.Payment[] memory payments = new Posting.Payment[](1);
-        lastPayment = abi.encode(payments[0] = _bonus(_day(day), account, 0));
-        _do(abi.encodeCall(Payments.payHeld, (_day(day), false, 0, payments)));
+        Payments.Batch memory batch = _batch(_day(day), _bonus(account, 0));
+        batch.isHeld = true;
+        _do(_paying(batch));
+        _remember(account);
     }
 
     function _releaseHolds() internal {
@@ -393,35 +491,45 @@ abstract contract Office is Network {
     }
 
     /// @dev The payslip is empty if the worker was skipped.
-    function _pay(Period memory period, Posting.Payment memory payment)
+    function _pay(Period memory period, Pay memory pay)
         internal
-        returns (eint[] memory)
+        virtual
+        returns (eint[] memory slip)
     {
         _evaluate();
-        lastPayment = abi.encode(payment);
-        _do(_paying(period, payment));
-        return _payslipIn(Payments.Paid.selector);
+        _do(_paying(period, pay));
+        if (_event(Bookkeeping.Posted.selector).length == 0) return slip;
+        _remember(pay.account);
+        return _posting(pay.account).payslip;
     }
 
     function _pay(uint256 day, address account, uint256 bonus) internal returns (eint[] memory) {
-        return _pay(_day(day), _bonus(_day(day), account, bonus));
+        return _pay(_day(day), _bonus(account, bonus));
     }
 
-    function _last() internal view returns (Posting.Payment memory) {
-        return abi.decode(lastPayment, (Posting.Payment));
+    /// @dev A worker's latest.
+    function _posting(address account) internal view returns (Posting memory) {
+        (, Posting[] memory postings,,) = firm.postingsOf(account, 0, type(uint256).max, 1);
+        return postings[postings.length - 1];
     }
 
-    function _reverse(uint16 index, Posting.Payment memory payment)
-        internal
-        returns (eint[] memory)
-    {
+    function _remember(address account) internal {
+        bytes25 start = bytes25(eint.unwrap(_posting(account).inputs[0]));
+        lastPayment = abi.encode(Payment(account, _one(abi.encodePacked(start)), ""));
+    }
+
+    function _last() internal view returns (Payment memory) {
+        return abi.decode(lastPayment, (Payment));
+    }
+
+    /// @dev One that names nothing but its worker.
+    function _of(address account) internal pure returns (Payment memory payment) {
+        payment.account = account;
+    }
+
+    function _reverse(uint16 index, Payment memory payment) internal returns (eint[] memory) {
         _do(abi.encodeCall(Reversals.reverse, (index, payment)));
-        return _payslipIn(Reversals.Reversed.selector);
-    }
-
-    function _payslipIn(bytes32 topic) private returns (eint[] memory slip) {
-        bytes memory data = _event(topic);
-        if (data.length != 0) (,, slip) = abi.decode(data, (uint16, uint40, eint[]));
+        return _posting(payment.account).payslip;
     }
 
     /// @dev Pays Ann her salary, and gives her net.
@@ -449,23 +557,23 @@ abstract contract Office is Network {
             abi.encodeCall(Treasury.deposit, (key, _seal(cents, 6, Bindings.deposit(key)), isWhole));
     }
 
-    /// @dev Any carries leave the value right, and finding the honest ones takes the stand-in long.
-    function _witness(uint256 value, uint8 limbs) internal returns (Fundings.Witness memory) {
-        bytes[] memory carries = _one(_seal(0, 7, Bindings.firm()));
-        return Fundings.Witness(_seal(value, limbs, Bindings.firm()), carries);
+    function _alone(uint256 free) internal pure returns (Witness[] memory list) {
+        list = new Witness[](1);
+        list[0] = Witness(free, 8);
     }
 
-    function _alone(Fundings.Witness memory witness)
-        internal
-        pure
-        returns (Fundings.Witness[] memory list)
-    {
-        list = new Fundings.Witness[](1);
-        list[0] = witness;
+    function _requesting(Witness[] memory witnesses) internal returns (bytes memory) {
+        bytes memory inputs = _sealBatch(witnesses, Bindings.firm());
+        return abi.encodeCall(Fundings.requestFunding, (firm.summary().treasury, inputs, false, 0));
+    }
+
+    function _requestFunding(Witness[] memory witnesses) internal virtual returns (eint[] memory) {
+        bytes memory inputs = _sealBatch(witnesses, Bindings.firm());
+        return firm.requestFunding(firm.summary().treasury, inputs, false, 0);
     }
 
     function _requestFunding(uint256 free) internal returns (eint[] memory) {
-        return firm.requestFunding(firm.summary().treasury, _alone(_witness(free, 8)));
+        return _requestFunding(_alone(free));
     }
 
     /// @dev With the key nodes' word on each check, whatever its value.
@@ -589,12 +697,23 @@ abstract contract Office is Network {
 
     // Small things
 
+    function _runOf(uint24 number) internal view virtual returns (Run memory) {
+        return firm.runOf(number);
+    }
+
     /// @dev The data of the firm's latest such event since the last evaluation, or nothing.
     function _event(bytes32 topic) internal returns (bytes memory data) {
         (Vm.Log[] memory logs,) = _evaluate();
         for (uint256 i; i < logs.length; ++i) {
             if (logs[i].topics[0] == topic) data = logs[i].data;
         }
+    }
+
+    /// @dev The latest since the last evaluation.
+    function _latestTable() internal returns (TableEvent memory ran) {
+        Vm.Log memory log;
+        log.data = _event(TableRuns.TableRan.selector);
+        return TableTrace.decode(log);
     }
 
     function _assertGrantedAsOneList(eint[] memory list, address reader) internal view {

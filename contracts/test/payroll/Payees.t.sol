@@ -4,13 +4,13 @@ pragma solidity ^0.8.28;
 import {eint} from "../../src/Veil.sol";
 import {Backing} from "../../src/payroll/Backing.sol";
 import {Bindings} from "../../src/payroll/Bindings.sol";
-import {Fundings} from "../../src/payroll/Fundings.sol";
 import {Founding} from "../../src/payroll/Founding.sol";
-import {Officers, Period} from "../../src/payroll/Types.sol";
 import {Payees} from "../../src/payroll/Payees.sol";
+import {Officers, Period} from "../../src/payroll/Types.sol";
 import {vm} from "../support/Test.sol";
 import {Tokens} from "../support/Tokens.sol";
 import {BackedOffice} from "./BackedOffice.sol";
+import {Witness} from "./Office.sol";
 
 contract FirmPayeesTest is BackedOffice {
     int256 private constant FEDERAL = int256(SALARY) * 2_200;
@@ -46,9 +46,8 @@ contract FirmPayeesTest is BackedOffice {
             _pay(day, ANN, 0);
             _pay(day, BOB, 0);
             (eint basis, uint8 apart) = (firm.summary().treasury, day < 2 ? 1 : 0);
-            _send(
-                _finalizing(firm.requestFundingInParts(basis, _witnesses(), new bytes[](0), apart))
-            );
+            bytes memory inputs = _sealBatch(_witnesses(), Bindings.firm());
+            _send(_finalizing(firm.requestFunding(basis, inputs, false, apart)));
             vm.assertEq(Tokens.credits(token, _payee(0)).length, uint256(1 - apart));
             vm.assertEq(Tokens.credits(token, _payee(1)).length, day + 1);
         }
@@ -68,14 +67,7 @@ contract FirmPayeesTest is BackedOffice {
     function test_noPartThatWaitsIsMoreThanWasWithheld() public {
         _deposit(100_000e6);
         _pay(0, ANN, 0);
-        bytes[] memory waiting = _one(_seal(1, 6, Bindings.firm()));
-        _fails(
-            BOSS,
-            _finalizing(
-                firm.requestFundingInParts(firm.summary().treasury, _witnesses(), waiting, 0)
-            ),
-            UNKNOWN_SIGNER
-        );
+        _fails(BOSS, _finalizing(_requestInParts(_witnesses(), 1)), UNKNOWN_SIGNER);
     }
 
     function test_noEmployerKeepsAShareBackOrRedirectsIt() public {
@@ -99,7 +91,7 @@ contract FirmPayeesTest is BackedOffice {
 
     function test_aPayeeThatBecomesAWalletStopsPayUntilItIsReplacedAndStopsNoHandover() public {
         vm.etch(_payee(3), hex"00");
-        _refuse(_paying(_day(0), _bonus(_day(0), BOB, 0)), Backing.InvalidPayee.selector);
+        _refuse(_paying(_day(0), _bonus(BOB, 0)), Backing.InvalidPayee.selector);
         _do(_handover(Officers(vm.addr(77), address(0), address(this)), [uint256(77), 0]));
         signers[0] = 77;
         _do(abi.encodeCall(Founding.setPayees, (_payees(6))));
@@ -122,11 +114,22 @@ contract FirmPayeesTest is BackedOffice {
     function _payInParts(bytes32 name, uint256[2] memory bonuses, uint256 waiting) private {
         _deposit(100_000e6);
         Period memory period = Period(NEW_YEAR, NEW_YEAR, name);
-        _pay(period, _bonus(period, ANN, bonuses[0]));
-        _pay(period, _bonus(period, BOB, bonuses[1]));
-        Fundings.Witness[] memory witnesses = _witnesses();
-        witnesses[1] = _witness(bonuses[0] + bonuses[1] - waiting, 6);
-        bytes[] memory parts = _one(_seal(waiting, 6, Bindings.firm()));
-        _send(_finalizing(firm.requestFundingInParts(firm.summary().treasury, witnesses, parts, 0)));
+        _pay(period, _bonus(ANN, bonuses[0]));
+        _pay(period, _bonus(BOB, bonuses[1]));
+        Witness[] memory witnesses = _witnesses();
+        witnesses[1].value -= waiting;
+        _send(_finalizing(_requestInParts(witnesses, waiting)));
+    }
+
+    function _requestInParts(Witness[] memory witnesses, uint256 waiting)
+        private
+        returns (eint[] memory)
+    {
+        Witness[] memory all = new Witness[](witnesses.length + 1);
+        for (uint256 i; i < all.length; ++i) {
+            all[i] = i < witnesses.length ? witnesses[i] : Witness(waiting, 6);
+        }
+        bytes memory inputs = _sealBatch(all, Bindings.firm());
+        return firm.requestFunding(firm.summary().treasury, inputs, true, 0);
     }
 }

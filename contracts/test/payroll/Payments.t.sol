@@ -2,23 +2,22 @@
 pragma solidity ^0.8.28;
 
 import {eint} from "../../src/Veil.sol";
-import {Op} from "../../src/lib/Handles.sol";
 import {Founding} from "../../src/payroll/Founding.sol";
 import {Payments} from "../../src/payroll/Payments.sol";
-import {Posting} from "../../src/payroll/Posting.sol";
-import {Replay} from "../../src/payroll/Replay.sol";
 import {Staffing} from "../../src/payroll/Staffing.sol";
 import {State} from "../../src/payroll/State.sol";
 import {NET, Period, Rates, Worker} from "../../src/payroll/Types.sol";
 import {Views} from "../../src/payroll/Views.sol";
 import {vm} from "../support/Test.sol";
-import {Ran, Step} from "../support/Trace.sol";
-import {Office} from "./Office.sol";
+import {Office, Pay, Witness} from "./Office.sol";
 
 /// @dev Each call is a transaction of its own, so a right that was not stored is missed.
 /// forge-config: default.isolate = true
 /// forge-config: default.fuzz.runs = 64
 contract FirmPaymentsTest is Office {
+    /// @dev The operations of a batch that count its payments if its proof has failed.
+    uint256 private constant FOR_THE_PROOF = 3;
+
     function testFuzz_payslipsEqualThePlainArithmetic(
         uint32 salary,
         uint32[2] memory bonuses,
@@ -49,24 +48,26 @@ contract FirmPaymentsTest is Office {
     }
 
     function test_everyPaymentMintsTwentySevenNewHandles() public {
-        _assertMints(1, ANN, 27);
-        _assertMints(1, BOB, 27);
-        _assertMints(2, ANN, 27);
+        _assertMints(1, ANN, 27 + FOR_THE_PROOF);
+        _assertMints(1, BOB, 27 + FOR_THE_PROOF);
+        _assertMints(2, ANN, 27 + FOR_THE_PROOF);
         _advance(1, LIMIT - 1);
-        _assertMints(3, ANN, 27);
+        _assertMints(3, ANN, 27 + FOR_THE_PROOF);
         _startYear(2028);
-        _assertMints(4, ANN, 27);
+        _assertMints(4, ANN, 27 + FOR_THE_PROOF);
+        Pay[] memory pays = new Pay[](2);
+        (pays[0], pays[1]) = (_bonus(ANN, 0), _bonus(BOB, 0));
+        _do(_paying(_day(5), pays));
+        (, uint256 minted) = _evaluate();
+        vm.assertEq(minted, 2 * 27 + FOR_THE_PROOF);
     }
 
-    function test_aPaymentIsAProgramForTheWorkerAndOneForTheBooksAndBothMarkTheNet() public {
-        _do(_paying(_day(1), _bonus(_day(1), ANN, 0)));
-        Ran[] memory programs = _programs();
-        vm.assertTrue(
-            programs.length == 2 && programs[0].steps.length == 21 && programs[1].steps.length == 8
-        );
-        (Step memory mark, Step memory again) = (programs[0].steps[12], programs[1].steps[0]);
-        vm.assertTrue(mark.op == Op.Mark && again.op == Op.Mark && again.a == mark.a);
-        vm.assertEq(_open(eint.wrap(mark.a), ANN), 500_000 * NET_RATE);
+    function test_aBatchIsOneTableThatMarksOnlyTheNet() public {
+        _do(_paying(_day(1), _bonus(ANN, 0)));
+        uint256 marked = _latestTable().table.marked;
+        eint net = _posting(ANN).payslip[NET];
+        vm.assertEq(marked, 1 << uint8(eint.unwrap(net)[24]));
+        vm.assertEq(_open(net, ANN), 500_000 * NET_RATE);
     }
 
     function test_totalsAndTreasuryRunThroughEveryBatch() public {
@@ -83,14 +84,14 @@ contract FirmPaymentsTest is Office {
     }
 
     function test_nobodyIsPaidTwiceByOneBatchAnotherKindALaterRunOrANewHire() public {
-        Posting.Payment[] memory payments = new Posting.Payment[](3);
+        Pay[] memory payments = new Pay[](3);
         for (uint256 i; i < 3; ++i) {
-            payments[i] = _bonus(_day(1), i < 2 ? ANN : BOB, 0);
+            payments[i] = _bonus(i < 2 ? ANN : BOB, 0);
         }
-        _do(abi.encodeCall(Payments.pay, (_day(1), false, 20270131, payments)));
-        vm.assertEq(
-            _pay(_day(1), _items(_day(1), ANN, [uint32(1), 0, 0, 0, 0, 0, 0, 0], 0)).length, 0
-        );
+        Payments.Batch memory batch = _batch(_day(1), payments, new Witness[](0));
+        batch.label = 20270131;
+        _do(_paying(batch));
+        vm.assertEq(_pay(_day(1), _items(ANN, [uint32(1), 0, 0, 0, 0, 0, 0, 0], 0)).length, 0);
         _pay(2, ANN, 0);
         _do(_dismissal(ANN));
         _assertMints(1, ANN, 0);
@@ -100,7 +101,7 @@ contract FirmPaymentsTest is Office {
         vm.assertTrue(firm.runOf(1).payments == 2 && firm.runOf(1).label == 20270131);
         vm.assertEq(firm.summary().runs, 2);
         vm.assertEq(_balance(ANN), 1_000_000 * NET_RATE);
-        vm.assertEq(firm.standingsOf(_day(1), _only(ANN))[0].entry.run, 1);
+        vm.assertEq(firm.standingsFor(_day(1), _only(ANN))[0].entry.run, 1);
     }
 
     /// @dev Any ranges in any order, of which some are reversed, against a plain set of days.
@@ -116,14 +117,14 @@ contract FirmPaymentsTest is Office {
             for (uint256 day = first; day < first + length; ++day) {
                 if (isPaid[day]) ++paid;
             }
-            vm.assertEq(firm.standingsOf(period, _only(BOB))[0].daysPaid, paid);
+            vm.assertEq(firm.standingsFor(period, _only(BOB))[0].daysPaid, paid);
             if (paid != 0 && paid != length) {
-                _refuse(_paying(period, _bonus(period, BOB, 0)), Payments.PaidForSomeDays.selector);
+                _refuse(_paying(period, _bonus(BOB, 0)), Payments.PaidForSomeDays.selector);
                 continue;
             }
-            vm.assertEq(_pay(period, _bonus(period, BOB, 0)).length == 0, paid == length);
+            vm.assertEq(_pay(period, _bonus(BOB, 0)).length == 0, paid == length);
             if (paid == 0 && (seed >> 64) % 3 == 0) {
-                _reverse(firm.standingsOf(period, _only(BOB))[0].index, _last());
+                _reverse(firm.standingsFor(period, _only(BOB))[0].index, _last());
             } else {
                 while (length != 0) isPaid[first + --length] = true;
             }
@@ -133,20 +134,18 @@ contract FirmPaymentsTest is Office {
     function test_offCyclePayHasNoSalaryRepaysNothingAndHappensOnceForItsReference() public {
         _advance(LIMIT, 0);
         Period memory period = Period(NEW_YEAR, NEW_YEAR, "referral");
-        eint[] memory slip = _pay(period, _bonus(period, ANN, 25_000));
+        eint[] memory slip = _pay(period, _bonus(ANN, 25_000));
         vm.assertEq(_open(slip[NET], ANN), 25_000 * NET_RATE);
         ++period.last;
-        vm.assertEq(_pay(period, _bonus(period, ANN, 25_000)).length, 0);
+        vm.assertEq(_pay(period, _bonus(ANN, 25_000)).length, 0);
         vm.assertEq(_netOf(0), 500_000 * NET_RATE - int256(LIMIT) * 10_000);
     }
 
     function test_aPeriodIsRealDaysThatBeginByTheEndOfTheTaxYear() public {
-        _refuse(_paying(_days(2, 1), _bonus(_days(2, 1), ANN, 0)), Payments.InvalidPeriod.selector);
-        _refuse(
-            _paying(_days(0, 366), _bonus(_days(0, 366), ANN, 0)), Payments.InvalidPeriod.selector
-        );
-        _refuse(_paying(_day(365), _bonus(_day(365), ANN, 0)), Payments.YearNotStarted.selector);
-        _pay(_days(364, 370), _bonus(_days(364, 370), ANN, 0));
+        _refuse(_paying(_days(2, 1), _bonus(ANN, 0)), Payments.InvalidPeriod.selector);
+        _refuse(_paying(_days(0, 366), _bonus(ANN, 0)), Payments.InvalidPeriod.selector);
+        _refuse(_paying(_day(365), _bonus(ANN, 0)), Payments.YearNotStarted.selector);
+        _pay(_days(364, 370), _bonus(ANN, 0));
     }
 
     function test_theYearAndTheRatesStayWhileARunIsDueAndNoYearIsSkipped() public {
@@ -161,7 +160,7 @@ contract FirmPaymentsTest is Office {
         );
 
         // The rest of a period is paid at other rates only if it is approved under them.
-        bytes memory rest = _approved(_paying(_day(1), _bonus(_day(1), BOB, 0)));
+        bytes memory rest = _approved(_paying(_day(1), _bonus(BOB, 0)));
         _setRates(0, 0, 0, 0);
         _fails(OUTSIDER, rest, State.StaleTerms.selector);
         vm.assertEq(_open(_pay(1, BOB, 0)[NET], BOB), 500_000 * 10_000);
@@ -178,25 +177,11 @@ contract FirmPaymentsTest is Office {
         vm.assertEq(_open(slip[BALANCE_LINE], ANN), 1_500_007 * NET_RATE);
     }
 
-    function test_noHintChangesWhatAPaymentAddsTo() public {
-        _pay(0, BOB, 9);
-        _pay(0, ANN, 0);
-        eint[] memory stale = firm.sumsOf(ANN, 0);
-        eint[][4] memory hints = [stale, stale, firm.sumsOf(BOB, 0), new eint[](3)];
-        for (uint256 i = 1; i <= hints.length; ++i) {
-            Posting.Payment memory payment = _bonus(_day(i), ANN, 0);
-            payment.sums = hints[i - 1];
-            vm.assertEq(
-                _open(_pay(_day(i), payment)[BALANCE_LINE], ANN), int256(i + 1) * 500_000 * NET_RATE
-            );
-        }
-    }
-
     function test_aPayslipIsForItsWorkerAloneButForTheBonusThatTheFirmGave() public {
         _advance(1, LIMIT - 1);
         eint[] memory slip = _pay(1, ANN, 0);
-        _assertGrantedAsOneList(slip, ANN);
         for (uint256 i; i < slip.length; ++i) {
+            vm.assertTrue(_accessOf(slip[i], ANN).isPermanent);
             vm.assertFalse(executor.canUse(eint.unwrap(slip[i]), ANN) || _canRead(slip[i], BOB));
             vm.assertEq(_canRead(slip[i], address(this)), i == 14);
         }
@@ -225,29 +210,28 @@ contract FirmPaymentsTest is Office {
 
     function test_aFullBatchIsPaidAndTheFirmCanReadEachBonus() public {
         Staffing.Terms[] memory hires = new Staffing.Terms[](200);
-        Posting.Payment[] memory payments = new Posting.Payment[](200);
+        Pay[] memory payments = new Pay[](200);
         for (uint160 i; i < 200; ++i) {
             hires[i] = Staffing.Terms(address(0x1000 + i), _term(address(0x1000 + i), i), "");
-            payments[i] = _bonus(_day(1), hires[i].account, i);
+            payments[i] = _bonus(hires[i].account, i);
         }
         _do(abi.encodeCall(Staffing.hire, (hires, 0)));
-        _do(abi.encodeCall(Payments.pay, (_day(1), false, 0, payments)));
+        _do(_paying(_day(1), payments));
         vm.assertEq(_open(firm.runOf(1).books[NET], address(this)), 2 * 19_900 * NET_RATE);
         for (uint256 i; i < 200; ++i) {
-            bytes25 hash = firm.standingsOf(_day(1), _only(hires[i].account))[0].entry.inputs;
-            vm.assertEq(_open(Replay.inputOf(hash, 4), address(this)), int256(i));
+            eint bonus = firm.standingsFor(_day(1), _only(hires[i].account))[0].inputs[0];
+            vm.assertEq(_open(bonus, address(this)), int256(i));
         }
-        _refuse(
-            abi.encodeCall(Payments.pay, (_day(2), false, 0, new Posting.Payment[](201))),
-            State.BatchOutOfRange.selector
-        );
+        Payments.Batch memory batch;
+        batch.accounts = new address[](201);
+        _refuse(_paying(batch), State.BatchOutOfRange.selector);
     }
 
     function test_aDismissedWorkerIsNotPaidButStillReads() public {
         eint[] memory slip = _pay(1, ANN, 0);
         _do(_dismissal(ANN));
         vm.assertTrue(_canRead(slip[NET], ANN));
-        _refuse(_paying(_day(2), _bonus(_day(2), ANN, 0)), State.NotEmployed.selector);
+        _refuse(_paying(_day(2), _bonus(ANN, 0)), State.NotEmployed.selector);
     }
 
     function test_everyoneWhoWasEverHiredIsListedOnceAndNobodyIsNoWorker() public {
@@ -268,7 +252,7 @@ contract FirmPaymentsTest is Office {
 
     function _assertMints(uint256 day, address account, uint256 handles) private {
         _evaluate();
-        _do(_paying(_day(day), _bonus(_day(day), account, 0)));
+        _do(_paying(_day(day), _bonus(account, 0)));
         (, uint256 minted) = _evaluate();
         vm.assertEq(minted, handles);
     }

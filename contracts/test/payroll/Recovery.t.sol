@@ -5,9 +5,9 @@ import {eint} from "../../src/Veil.sol";
 import {Approvals} from "../../src/payroll/Approvals.sol";
 import {Bindings} from "../../src/payroll/Bindings.sol";
 import {Credit} from "../../src/payroll/Credit.sol";
-import {Posting} from "../../src/payroll/Posting.sol";
 import {Reissues} from "../../src/payroll/Reissues.sol";
-import {Holder, Officers} from "../../src/payroll/Types.sol";
+import {Repeats} from "../../src/payroll/Repeats.sol";
+import {Holder, Officers, Payment} from "../../src/payroll/Types.sol";
 import {WorkerKeys} from "../../src/payroll/WorkerKeys.sol";
 import {Balances} from "../../src/token/Balances.sol";
 import {Token} from "../../src/token/Token.sol";
@@ -163,7 +163,7 @@ contract FirmRecoveryTest is BackedOffice {
         _recover(ANN, SPARE, BOB);
         vm.roll(vm.getBlockNumber() + 1);
         vm.prank(ANN);
-        firm.collect(BOB, ANN, new eint[](0));
+        firm.collect(BOB, ANN);
         vm.assertTrue(!firm.canRecoverTokens(ANN, ANN) && firm.canRecoverTokens(BOB, BOB));
         Credit.AdvanceRequest memory request = _request(1, LIMIT - 1);
         vm.prank(BOB);
@@ -235,10 +235,11 @@ contract FirmRecoveryTest is BackedOffice {
     }
 
     function test_aNewEmployerGetsEveryLineOfAnEarlierRegisterAndNoOtherInput() public {
-        Posting.Payment[] memory payments = new Posting.Payment[](2);
+        Payment[] memory payments = new Payment[](2);
         eint bonus = _pay(0, ANN, 123)[14];
         payments[0] = _last();
-        _pay(_day(0), payments[1] = _items(_day(0), BOB, [uint32(1), 2, 3, 4, 5, 6, 7, 8], 0));
+        _pay(_day(0), _items(BOB, [uint32(1), 2, 3, 4, 5, 6, 7, 8], 0));
+        payments[1] = _last();
         _setSalary(SALARY + 1, 0);
         _do(_handover(Officers(vm.addr(77), address(0), SPARE), [uint256(77), 0]));
         vm.assertFalse(_canRead(bonus, SPARE));
@@ -247,18 +248,18 @@ contract FirmRecoveryTest is BackedOffice {
         vm.assertTrue(
             _open(bonus, SPARE) == 123 && _open(firm.salaryAt(ANN, 1), SPARE) == int256(SALARY)
         );
-        eint[] memory lines = new eint[](9);
-        for (uint256 i; i < lines.length; ++i) {
-            lines[i] =
-                _handleOf(address(firm), payments[1].inputs[i], 4, Bindings.pay(_day(0), BOB));
-        }
+        eint[] memory lines = _posting(BOB).inputs;
         _assertGrantedAsOneList(lines, SPARE);
+        for (uint256 i; i < 8; ++i) {
+            vm.assertEq(_open(lines[i], SPARE), int256(i + 1));
+        }
+        vm.assertFalse(_canRead(_posting(BOB).payslip[5], SPARE));
 
-        payments[0] = _bonus(_day(0), ANN, 9);
+        payments[0].account = OUTSIDER;
         _fails(
             SPARE,
             abi.encodeCall(Reissues.showPayments, (2027, new uint16[](2), payments)),
-            Posting.UnknownPayment.selector
+            Repeats.UnknownPayment.selector
         );
     }
 

@@ -3,25 +3,24 @@ pragma solidity ^0.8.28;
 
 import {eint} from "../../src/Veil.sol";
 import {AccessList} from "../../src/executor/AccessList.sol";
-import {Collecting} from "../../src/payroll/Collecting.sol";
+import {EarlierSums} from "../../src/payroll/EarlierSums.sol";
 import {Firm} from "../../src/payroll/Firm.sol";
 import {Founding} from "../../src/payroll/Founding.sol";
+import {Fundings} from "../../src/payroll/Fundings.sol";
 import {Holds} from "../../src/payroll/Holds.sol";
 import {Idempotency} from "../../src/payroll/Idempotency.sol";
-import {Rates, Worker} from "../../src/payroll/Types.sol";
 import {Staffing} from "../../src/payroll/Staffing.sol";
+import {Rates, Worker} from "../../src/payroll/Types.sol";
 import {Token} from "../../src/token/Token.sol";
 import {OldFirm, oldFirmsCode} from "../support/FirstRelease.sol";
 import {vm} from "../support/Test.sol";
 import {Tokens} from "../support/Tokens.sol";
-import {BackedOffice} from "./BackedOffice.sol";
+import {EarlierOffice} from "./EarlierOffice.sol";
 
 /// @dev A firm and a token that the code of 0.2.0 has made and used, and then this code.
-contract FirmReleaseTest is BackedOffice {
+contract FirmReleaseTest is EarlierOffice {
     address private constant SPARE = address(0x5ba4e);
     int256 private constant NET_PAY = int256(SALARY) * NET_RATE;
-
-    bool private isReleased;
 
     /// @dev Bob has collected a pay and lost his key. Ann has uncollected pay and a debt.
     /// One withdrawal was paid and one waits, and a run is due.
@@ -87,6 +86,8 @@ contract FirmReleaseTest is BackedOffice {
             (_finalizing(_requestFunding()), _approved(_dismissal(ANN)));
         _releaseThisCode();
         _settle(request);
+        _fails(OUTSIDER, funding, Fundings.StaleTreasury.selector);
+        funding = _finalizing(_requestFunding());
         _fails(OUTSIDER, funding, Holds.RunHeld.selector);
         _releaseHolds();
         _send(funding);
@@ -96,7 +97,7 @@ contract FirmReleaseTest is BackedOffice {
         vm.assertEq(_fund(), 0);
         _collect(ANN);
         vm.startPrank(SPARE);
-        firm.collect(BOB, SPARE, new eint[](0));
+        firm.collect(BOB, SPARE);
         firm.recoverTokens(BOB, BOB, SPARE, 12);
         vm.stopPrank();
         _remitAll();
@@ -123,7 +124,7 @@ contract FirmReleaseTest is BackedOffice {
 
     function test_aWaitingWithdrawalCanBeReadAndCalledOff() public {
         _releaseThisCode();
-        firm.showWithdrawal();
+        firm.showFunds();
         vm.assertEq(_open(firm.pendingWithdrawal().amount, address(this)), 700 * CENT);
         int256 before = _treasury();
         vm.prank(BOSS);
@@ -140,7 +141,7 @@ contract FirmReleaseTest is BackedOffice {
         _releaseThisCode();
         _fails(
             OUTSIDER,
-            abi.encodeCall(Collecting.sumUp, (ANN, firm.sumsOf(BOB, 0))),
+            abi.encodeCall(EarlierSums.sumUp, (ANN, firm.sumsOf(BOB, 0))),
             AccessList.NotKept.selector
         );
         for (uint256 calls = 1; calls < 3; ++calls) {
@@ -184,36 +185,21 @@ contract FirmReleaseTest is BackedOffice {
         vm.assertEq(firm.predecessorUnaccountedFrom(), 100);
     }
 
-    function _artifact(string memory name) internal view override returns (bytes memory) {
-        if (isReleased || keccak256(bytes(name)) == keccak256("Proxy")) {
-            return super._artifact(name);
-        }
-        return vm.parseBytes(vm.readFile(string.concat("released/4cd33282/", name, ".bin")));
+    function _earlierCode() internal pure override returns (string memory, string[] memory list) {
+        list = new string[](5);
+        (list[0], list[1], list[2], list[3], list[4]) =
+        ("Readers", "Staff", "Views", "Payments", "Office");
+        return ("4cd33282", list);
     }
 
-    function _deployModules() internal override returns (address module) {
-        if (isReleased) return super._deployModules();
-        string[5] memory modules = ["Readers", "Staff", "Views", "Payments", "Office"];
-        bytes32 next;
-        for (uint256 i; i < modules.length; ++i) {
-            (module, next) = _deployModule(_artifact(string.concat("Firm", modules[i])), next);
-        }
-    }
-
-    function _releaseThisCode() private {
+    function _releaseThisCode() internal override {
         _fails(BOSS, abi.encodeCall(Holds.dues, ()), Firm.UnknownFunction.selector);
-        isReleased = true;
-        (address tokens,) = _deployModule(_artifact("Token"), 0);
-        address payroll = _deployModules();
-        vm.startPrank(names.committees());
-        names.release("payroll", payroll);
-        names.release("token", tokens);
-        vm.stopPrank();
+        super._releaseThisCode();
     }
 
     function _figures() private view returns (bytes32) {
         bytes memory all = abi.encode(firm.summary(), firm.pendingWithdrawal(), firm.payees());
-        all = abi.encode(all, firm.runOf(1), firm.runOf(2), firm.members(0, 9));
+        all = abi.encode(all, _runOf(1), _runOf(2), firm.members(0, 9));
         all = abi.encode(
             all, token.totalSupply(), token.asset(), token.movementOf(address(this), "gift")
         );

@@ -3,20 +3,22 @@ pragma solidity ^0.8.28;
 
 import {eint} from "../../src/Veil.sol";
 import {Approvals} from "../../src/payroll/Approvals.sol";
+import {Bindings} from "../../src/payroll/Bindings.sol";
 import {Carried} from "../../src/payroll/Carried.sol";
 import {Collecting} from "../../src/payroll/Collecting.sol";
 import {Coverage} from "../../src/payroll/Coverage.sol";
 import {Credit} from "../../src/payroll/Credit.sol";
 import {Disclosures} from "../../src/payroll/Disclosures.sol";
 import {EarlierReaders} from "../../src/payroll/EarlierReaders.sol";
+import {EarlierSums} from "../../src/payroll/EarlierSums.sol";
 import {Founding} from "../../src/payroll/Founding.sol";
 import {Fundings} from "../../src/payroll/Fundings.sol";
 import {Holds} from "../../src/payroll/Holds.sol";
 import {Memos} from "../../src/payroll/Memos.sol";
+import {Movements} from "../../src/payroll/Movements.sol";
 import {Offices} from "../../src/payroll/Offices.sol";
 import {Payees} from "../../src/payroll/Payees.sol";
 import {Payments} from "../../src/payroll/Payments.sol";
-import {Posting} from "../../src/payroll/Posting.sol";
 import {Reissues} from "../../src/payroll/Reissues.sol";
 import {Reserves} from "../../src/payroll/Reserves.sol";
 import {Reversals} from "../../src/payroll/Reversals.sol";
@@ -24,7 +26,7 @@ import {Secrets} from "../../src/payroll/Secrets.sol";
 import {Staffing} from "../../src/payroll/Staffing.sol";
 import {State} from "../../src/payroll/State.sol";
 import {Treasury} from "../../src/payroll/Treasury.sol";
-import {Holder, Claim, Officers} from "../../src/payroll/Types.sol";
+import {Claim, Holder, Officers, Payment} from "../../src/payroll/Types.sol";
 import {WorkerKeys} from "../../src/payroll/WorkerKeys.sol";
 import {Balances} from "../../src/token/Balances.sol";
 import {Keys} from "../../src/token/Keys.sol";
@@ -67,11 +69,9 @@ contract FirmRolesTest is BackedOffice {
     }
 
     function test_onlyWhoMayReadAValueGivesAWitnessForIt() public {
-        bytes memory call = abi.encodeCall(
-            Fundings.requestFunding, (firm.summary().treasury, _alone(_witness(0, 8)))
-        );
-        _assertRow(call, State.NotAnOfficer.selector, [true, false, true, false, false]);
-        call = bytes.concat(Fundings.requestFundingInParts.selector, new bytes(128));
+        bytes memory inputs = _sealBatch(_alone(0), Bindings.firm());
+        bytes memory call =
+            abi.encodeCall(Fundings.requestFunding, (firm.summary().treasury, inputs, false, 0));
         _assertRow(call, State.NotAnOfficer.selector, [true, false, true, false, false]);
         call = abi.encodeCall(Coverage.claimCover, (ANN, claim, _blank()));
         _assertRow(call, State.NotAnOfficer.selector, [true, false, true, true, false]);
@@ -80,16 +80,17 @@ contract FirmRolesTest is BackedOffice {
     }
 
     function test_anyInsiderTakesDepositsAndShowsTheReaderWhatItMayRead() public {
-        bytes[9] memory calls = [
+        bytes[10] memory calls = [
+            abi.encodeCall(Movements.showMovements, (new uint256[](0))),
             abi.encodeCall(Reissues.shareTerms, (new address[](0), true, OUTSIDER)),
-            abi.encodeCall(Reissues.sharePayment, (0, _bonus(_day(0), ANN, 0), OUTSIDER)),
+            abi.encodeCall(Reissues.sharePayment, (0, _of(ANN), OUTSIDER)),
             abi.encodeCall(Reserves.freeReserves, (_only(ANN))),
             abi.encodeCall(Treasury.takeDeposits, ()),
-            abi.encodeCall(Treasury.showWithdrawal, ()),
+            abi.encodeCall(Fundings.showFunds, ()),
             abi.encodeCall(Staffing.showTerms, (_only(BOB))),
             abi.encodeCall(Disclosures.showRun, (1)),
             abi.encodeCall(Disclosures.showYear, (2027, _only(BOB))),
-            abi.encodeCall(Reissues.showPayments, (2027, new uint16[](0), new Posting.Payment[](0)))
+            abi.encodeCall(Reissues.showPayments, (2027, new uint16[](0), new Payment[](0)))
         ];
         for (uint256 i; i < calls.length; ++i) {
             _assertRow(calls[i], State.NotAnOfficer.selector, [true, true, true, false, false]);
@@ -133,7 +134,7 @@ contract FirmRolesTest is BackedOffice {
             Staffing.setProfiles.selector,
             Staffing.renewProfiles.selector,
             Payments.pay.selector,
-            Payments.payHeld.selector,
+            Payments.payAndRequestFunding.selector,
             Reversals.reverse.selector,
             Treasury.deposit.selector,
             Treasury.deduct.selector,
@@ -166,14 +167,14 @@ contract FirmRolesTest is BackedOffice {
     function test_onlyItsOwnerActsForAWorker() public {
         bytes[2] memory halves;
         bytes[9] memory calls = [
-            abi.encodeCall(Collecting.showUncollected, (ANN, new eint[](0))),
-            abi.encodeCall(Collecting.collect, (ANN, ANN, new eint[](0))),
+            abi.encodeCall(Collecting.showUncollected, (ANN)),
+            abi.encodeCall(Collecting.collect, (ANN, ANN)),
             abi.encodeCall(Credit.requestAdvance, (_request(0, 0))),
             abi.encodeCall(WorkerKeys.setKeys, (ANN, ANN, OUTSIDER, "")),
             abi.encodeCall(WorkerKeys.recoverTokens, (ANN, BOB, ANN, 0)),
             abi.encodeCall(WorkerKeys.declareKey, (ANN, Holder.Worker)),
             abi.encodeCall(WorkerKeys.keepSecret, (ANN, halves)),
-            abi.encodeCall(Reissues.reissue, (2027, 0, _bonus(_day(0), ANN, 0))),
+            abi.encodeCall(Reissues.reissue, (2027, 0, _of(ANN))),
             abi.encodeCall(Reissues.reissueYear, (ANN, 2027))
         ];
         for (uint256 i; i < calls.length; ++i) {
@@ -205,19 +206,19 @@ contract FirmRolesTest is BackedOffice {
 
     function test_whatAnyoneMaySendIsJudgedByItsArgumentsAlone() public {
         _assertAllGet(Approvals.execute.selector, Approvals.UnknownStep.selector);
-        _assertAllGet(Approvals.executeWithSums.selector, Approvals.UnknownStep.selector);
         _assertAllGet(Approvals.relay.selector, Approvals.Expired.selector);
         _assertAllGet(Fundings.finalizeFunding.selector, Fundings.StaleTreasury.selector);
         _assertAllGet(Coverage.confirmCover.selector, Coverage.UnknownClaim.selector);
         _assertAllGet(Credit.settleAdvance.selector, Credit.UnknownAdvance.selector);
         _assertAllGet(Payees.remit.selector, Payees.NotRemittable.selector);
         vm.prank(OUTSIDER);
-        _send(abi.encodeCall(Collecting.sumUp, (ANN, new eint[](0))));
+        _send(abi.encodeCall(EarlierSums.sumUp, (ANN, new eint[](0))));
     }
 
     function test_noRoleHasTheFirmsRightsInItsToken() public {
-        bytes4[7] memory calls = [
-            Token.creditActive.selector,
+        bytes4[8] memory calls = [
+            Token.creditAll.selector,
+            Token.collect.selector,
             Keys.handOverFromReader.selector,
             Token.take.selector,
             Token.credit.selector,
@@ -229,7 +230,7 @@ contract FirmRolesTest is BackedOffice {
         for (uint256 i; i < calls.length * keys.length; ++i) {
             vm.prank(vm.addr(keys[i % keys.length]));
             (, bytes memory reason) =
-                address(token).call(bytes.concat(calls[i / keys.length], new bytes(320)));
+                address(token).call(bytes.concat(calls[i / keys.length], new bytes(512)));
             vm.assertEq(bytes32(bytes4(reason)), bytes32(Balances.NotAFirm.selector));
         }
     }
@@ -261,7 +262,7 @@ contract FirmRolesTest is BackedOffice {
 
     /// @dev Arguments that are all zeros decode as empty ones.
     function _assertAllGet(bytes4 call, bytes4 refusal) private {
-        _assertRow(bytes.concat(call, new bytes(320)), refusal, [false, false, false, false, false]);
+        _assertRow(bytes.concat(call, new bytes(512)), refusal, [false, false, false, false, false]);
     }
 
     function _keys() private pure returns (uint256[5] memory) {

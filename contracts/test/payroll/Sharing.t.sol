@@ -2,10 +2,10 @@
 pragma solidity ^0.8.28;
 
 import {eint} from "../../src/Veil.sol";
-import {Posting} from "../../src/payroll/Posting.sol";
 import {Reissues} from "../../src/payroll/Reissues.sol";
+import {Repeats} from "../../src/payroll/Repeats.sol";
 import {State} from "../../src/payroll/State.sol";
-import {Officers} from "../../src/payroll/Types.sol";
+import {Officers, Payment} from "../../src/payroll/Types.sol";
 import {vm} from "../support/Test.sol";
 import {Office} from "./Office.sol";
 
@@ -35,12 +35,11 @@ contract FirmSharingTest is Office {
     function test_aSharedPaymentShowsItsVeryInputsAndNotItsNet() public {
         address cfo = _appoint();
         eint[] memory slip = _pay(0, ANN, 700);
-        Posting.Payment memory paid = _last();
+        Payment memory paid = _last();
         bytes memory passOn = abi.encodeCall(Reissues.sharePayment, (0, paid, CFOS_READER));
         _fails(cfo, passOn, Reissues.NotShared.selector);
-        bytes memory other =
-            abi.encodeCall(Reissues.sharePayment, (0, _bonus(_day(0), ANN, 1), cfo));
-        _fails(BOSS, other, Posting.UnknownPayment.selector);
+        bytes memory other = abi.encodeCall(Reissues.sharePayment, (1, paid, cfo));
+        _fails(BOSS, other, Repeats.UnknownPayment.selector);
 
         firm.sharePayment(0, paid, OUTSIDER);
         eint bonus = slip[slip.length - 1];

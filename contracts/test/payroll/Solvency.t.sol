@@ -3,7 +3,6 @@ pragma solidity ^0.8.28;
 
 import {Credit} from "../../src/payroll/Credit.sol";
 import {Founding} from "../../src/payroll/Founding.sol";
-import {Posting} from "../../src/payroll/Posting.sol";
 import {Reversals} from "../../src/payroll/Reversals.sol";
 import {Staffing} from "../../src/payroll/Staffing.sol";
 import {Treasury} from "../../src/payroll/Treasury.sol";
@@ -11,6 +10,7 @@ import {Period, Rates, Worker} from "../../src/payroll/Types.sol";
 import {vm} from "../support/Test.sol";
 import {Tokens} from "../support/Tokens.sol";
 import {BackedOffice} from "./BackedOffice.sol";
+import {Pay} from "./Office.sol";
 
 /// @dev It knows nothing of how a firm accounts. It has everybody take out all that they can, and
 /// counts the tokens.
@@ -104,10 +104,10 @@ contract FirmSolvencyTest is BackedOffice {
     /// @dev A payment of nothing, which is taken back or funded.
     function payNothing(address account) external {
         Period memory period = Period(NEW_YEAR, NEW_YEAR, _newKey());
-        Posting.Payment memory payment = _bonus(period, account, 0);
-        if (!_attempt(_paying(period, payment))) return;
+        if (!_attempt(_paying(period, _bonus(account, 0)))) return;
+        _remember(account);
         (Worker memory worker,) = firm.workerOf(account);
-        if (_roll(8) == 0) _do(abi.encodeCall(Reversals.reverse, (worker.entries - 1, payment)));
+        if (_roll(8) == 0) _do(abi.encodeCall(Reversals.reverse, (worker.entries - 1, _last())));
         _evaluate();
     }
 
@@ -158,12 +158,14 @@ contract FirmSolvencyTest is BackedOffice {
         for (uint256 i; i < 8; ++i) {
             lines[i] = uint32(_roll(SALARY));
         }
-        Posting.Payment memory payment = _roll(3) == 0
-            ? _items(_day(++_today), account, lines, 0)
-            : _bonus(_day(++_today), account, lines[0]);
-        if (!_attempt(_paying(_day(_today), payment))) return;
+        Pay memory pay = _roll(3) == 0 ? _items(account, lines, 0) : _bonus(account, lines[0]);
+        Pay[] memory pays = new Pay[](_roll(3) == 0 ? 2 : 1);
+        pays[0] = Pay(account == ANN ? BOB : ANN, pay.cents, "", "");
+        pays[pays.length - 1] = pay;
+        if (!_attempt(_paying(_day(++_today), pays))) return;
+        _remember(account);
         (Worker memory worker,) = firm.workerOf(account);
-        _reversals.push(abi.encodeCall(Reversals.reverse, (worker.entries - 1, payment)));
+        _reversals.push(abi.encodeCall(Reversals.reverse, (worker.entries - 1, _last())));
     }
 
     function _tryReversal() private {

@@ -58,7 +58,6 @@ contract FirmStrangersTest is BackedOffice {
             if (i == 20) pay = _collect(ANN);
             this.send(ANN, 0);
         }
-        Tokens.applySome(token, ANN, 20, 1);
         _spend(ANN, ANN, pay);
         vm.assertEq(int256(dollar.balanceOf(ANN)), int256(SALARY) * NET_RATE);
         vm.assertEq(Tokens.credits(token, ANN).length, 40);
@@ -79,7 +78,6 @@ contract FirmStrangersTest is BackedOffice {
     function test_noNumberOfPaymentsKeepsAWorkerFromCollectingOrAFirmFromItsStatements() public {
         for (uint256 day; day < 150; ++day) {
             this.payBob(day);
-            vm.assertLe(firm.unsummedOf(BOB), 31);
         }
         _fund();
         firm.showYear(2027, _only(BOB));

@@ -1,12 +1,10 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {eint} from "../../src/Veil.sol";
 import {Typos} from "../../src/lib/Typos.sol";
 import {State} from "../../src/payroll/State.sol";
 import {WorkerKeys} from "../../src/payroll/WorkerKeys.sol";
 import {Keys} from "../../src/token/Keys.sol";
-import {Token} from "../../src/token/Token.sol";
 import {vm} from "../support/Test.sol";
 import {BackedOffice} from "./BackedOffice.sol";
 
@@ -26,7 +24,7 @@ contract FirmTyposTest is BackedOffice {
         vm.prank(CY);
         firm.recover(typed, CY, "");
         vm.prank(CY);
-        firm.collect(typed, CY, new eint[](0));
+        firm.collect(typed, CY);
         vm.assertEq(_tokens(CY), int256(SALARY) * NET_RATE);
     }
 

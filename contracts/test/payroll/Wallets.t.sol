@@ -45,10 +45,9 @@ contract FirmWalletsTest is BackedOffice {
 
     function test_payGoesToTheWalletAndEachNewReaderSeesWhatCameBefore() public {
         _collect(wallet);
-        Tokens.applyAll(token, wallet);
-        _pay(1, wallet, 0);
-        _fund();
-        _collect(wallet);
+        token.wrap("savings", OUTSIDER, 7);
+        Tokens.applyAll(token, OUTSIDER);
+        _spend(OUTSIDER, wallet, 7);
         _pay(2, wallet, 0);
         _fund();
         for (uint256 key = 9; key <= 10; ++key) {
@@ -56,14 +55,14 @@ contract FirmWalletsTest is BackedOffice {
             vm.assertEq(_open(token.confidentialBalanceOf(wallet), reader), NET_PAY);
             vm.assertFalse(_canRead(Tokens.credits(token, wallet)[0], reader));
             token.showCredits(wallet, 0);
-            vm.assertEq(_open(Tokens.credits(token, wallet)[0], reader), NET_PAY);
+            vm.assertEq(_open(Tokens.credits(token, wallet)[0], reader), 7);
             vm.prank(reader);
-            firm.showUncollected(wallet, new eint[](0));
+            firm.showUncollected(wallet);
             (eint funded, eint collected,) = firm.uncollectedOf(wallet);
             vm.assertEq(_open(funded, reader) - _open(collected, reader), NET_PAY);
         }
         _collect(wallet);
-        eint latest = Tokens.credits(token, wallet)[1];
+        eint latest = token.confidentialBalanceOf(wallet);
         vm.assertTrue(_canRead(latest, vm.addr(10)) && !_canRead(latest, vm.addr(9)));
         vm.assertEq(_tokens(vm.addr(9)) + _tokens(vm.addr(10)), 0);
     }
@@ -71,7 +70,7 @@ contract FirmWalletsTest is BackedOffice {
     function test_aReaderCanMoveNothingAndNameNobody() public {
         address reader = _name(9);
         bytes4 refusal = State.NotTheWorker.selector;
-        _fails(reader, abi.encodeCall(Collecting.collect, (wallet, reader, new eint[](0))), refusal);
+        _fails(reader, abi.encodeCall(Collecting.collect, (wallet, reader)), refusal);
         _fails(reader, abi.encodeCall(WorkerKeys.setKeys, (wallet, reader, reader, "")), refusal);
         _fails(reader, abi.encodeCall(WorkerKeys.declareKey, (wallet, Holder.Helper)), refusal);
         bytes memory call = abi.encodeCall(Keys.setReader, (OUTSIDER));

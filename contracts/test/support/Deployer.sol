@@ -3,6 +3,7 @@ pragma solidity ^0.8.28;
 
 import {Checkpoints} from "../../src/Checkpoints.sol";
 import {Committees} from "../../src/Committees.sol";
+import {Executor} from "../../src/Executor.sol";
 import {vm} from "./Test.sol";
 
 /// @dev Creates contracts from their artifacts, as the factory does, but passes on their reverts.
@@ -11,9 +12,12 @@ contract Deployer {
         external
         returns (Committees, Checkpoints)
     {
-        (bytes32[] memory names, address[] memory codes) = (new bytes32[](2), new address[](2));
+        (bytes32[] memory names, address[] memory codes) = (new bytes32[](5), new address[](5));
         (names[0], codes[0]) = ("committees", create("artifacts/Committees", ""));
         (names[1], codes[1]) = ("checkpoints", create("artifacts/Checkpoints", ""));
+        (names[2], codes[2]) = ("executor", executorsCode());
+        (names[3], codes[3]) = ("decryption", create("artifacts/Decryption", ""));
+        (names[4], codes[4]) = ("succession", create("artifacts/Succession", ""));
         address releases =
             create("artifacts/Releases", abi.encode(names, codes, abi.encode(founders)));
         return (
@@ -22,12 +26,26 @@ contract Deployer {
         );
     }
 
+    function executorsCode() public returns (address) {
+        bytes memory last = abi.encode(0);
+        create("artifacts/ExecutorViews", last);
+        bytes32 next = keccak256(bytes.concat(_codeOf("artifacts/ExecutorViews"), last));
+        return create("artifacts/ExecutorRuns", abi.encode(next));
+    }
+
+    /// @dev One by itself, with no network around it.
+    function newExecutor(address registrar, Checkpoints checkpoints) external returns (Executor) {
+        (bytes32[] memory names, address[] memory codes) = (new bytes32[](1), new address[](1));
+        (names[0], codes[0]) = ("executor", executorsCode());
+        address releases = create("artifacts/Releases", abi.encode(names, codes, ""));
+        return Executor(_proxy(releases, names[0], abi.encode(registrar, checkpoints, 0)));
+    }
+
     function create(string memory artifact, bytes memory arguments)
         public
         returns (address created)
     {
-        string memory digits = vm.readFile(string.concat(artifact, ".bin"));
-        bytes memory initCode = bytes.concat(vm.parseBytes(string.concat("0x", digits)), arguments);
+        bytes memory initCode = bytes.concat(_codeOf(artifact), arguments);
         assembly ("memory-safe") {
             created := create2(0, add(initCode, 32), mload(initCode), 0)
             if iszero(created) {
@@ -35,6 +53,10 @@ contract Deployer {
                 revert(initCode, returndatasize())
             }
         }
+    }
+
+    function _codeOf(string memory artifact) private view returns (bytes memory) {
+        return vm.parseBytes(string.concat("0x", vm.readFile(string.concat(artifact, ".bin"))));
     }
 
     function _proxy(address releases, bytes32 name, bytes memory arguments)

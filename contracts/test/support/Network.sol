@@ -7,10 +7,17 @@ import {Committees, IFoundingKey} from "../../src/Committees.sol";
 import {Decryption} from "../../src/Decryption.sol";
 import {Executor} from "../../src/Executor.sol";
 import {eint} from "../../src/Veil.sol";
+import {PermanentGrants} from "../../src/executor/PermanentGrants.sol";
+import {ProgramRuns} from "../../src/executor/ProgramRuns.sol";
 import {ReadAccess} from "../../src/executor/ReadAccess.sol";
+import {TableRuns} from "../../src/executor/TableRuns.sol";
 import {Op} from "../../src/lib/Handles.sol";
 import {Restores} from "../../src/lib/Restores.sol";
+import {Header, Tables} from "../../src/lib/Tables.sol";
+import {Proxy} from "../../src/upgrades/Proxy.sol";
+import {Releases} from "../../src/upgrades/Releases.sol";
 import {Deployer} from "./Deployer.sol";
+import {TableEvent, TableTrace} from "./TableTrace.sol";
 import {Vm, vm} from "./Test.sol";
 import {Ran, Step, Trace} from "./Trace.sol";
 
@@ -23,6 +30,8 @@ abstract contract Network {
     Committees internal committees;
     Checkpoints internal checkpoints;
     Executor internal executor;
+    /// @dev Handles and inputs name it. It is `executor`, unless the network was upgraded.
+    Executor internal firstExecutor;
     Decryption internal decryption;
     AppRegistry internal appRegistry;
 
@@ -36,15 +45,25 @@ abstract contract Network {
     mapping(bytes32 handle => Step) private _origins;
     /// @dev A list that each handle was granted in for ever, as a client would find it.
     mapping(bytes32 handle => mapping(address reader => bytes32[])) private _lists;
+    mapping(bytes23 table => Header) private _headers;
+    mapping(bytes23 table => bytes32[]) private _leaves;
+    mapping(bytes23 table => bytes32[]) private _noteHashes;
     uint256 private _inputs;
 
     constructor() {
         operatorKeys = _sortedKeys(100, 20);
         keyNodeKeys = _sortedKeys(200, 13);
         (committees, checkpoints) = _deployCommittees();
-        executor = new Executor(_registrar(), checkpoints);
-        decryption = new Decryption(executor, committees);
-        appRegistry = new AppRegistry(address(decryption));
+        (executor, decryption) = _deployExecutor();
+        (firstExecutor, appRegistry) = (executor, new AppRegistry(address(decryption)));
+    }
+
+    function _deployExecutor() internal virtual returns (Executor, Decryption) {
+        Releases releases = committees.releases();
+        Proxy first =
+            new Proxy(address(0), releases, "executor", abi.encode(_registrar(), checkpoints, 0));
+        Proxy second = new Proxy(address(0), releases, "decryption", abi.encode(first));
+        return (Executor(address(first)), Decryption(address(second)));
     }
 
     function _deployCommittees() internal virtual returns (Committees, Checkpoints) {
@@ -128,9 +147,55 @@ abstract contract Network {
             }
             mstore(add(input, 32), value)
         }
-        bytes32 tag =
-            keccak256(abi.encode(block.chainid, executor, app, sender, limbs, keccak256(input)));
+        bytes32 tag = keccak256(
+            abi.encode(block.chainid, firstExecutor, app, sender, limbs, keccak256(input))
+        );
         input = bytes.concat(input, bytes8(tag));
+    }
+
+    /// @dev A table's inputs, with the length and the tag of real ones.
+    /// @param isProved If false, the operators refuse the proof, and every value counts as zero.
+    function _encryptBatch(
+        uint256[] memory values,
+        uint8[] memory widths,
+        address app,
+        address sender,
+        bool isProved
+    ) internal returns (bytes memory inputs) {
+        uint256 limbs;
+        for (uint256 i; i < widths.length; ++i) {
+            limbs += widths[i];
+        }
+        inputs = new bytes(TableTrace.inputsLength(limbs) - 8);
+        bytes32 noise = keccak256(abi.encode(++_inputs));
+        assembly {
+            for { let end := mload(inputs) } gt(end, 31) { end := sub(end, 32) } {
+                mstore(add(inputs, end), noise)
+            }
+            let place := add(inputs, 32)
+            for { let i := 1 } iszero(gt(i, mload(values))) { i := add(i, 1) } {
+                mstore(place, mload(add(values, shl(5, i))))
+                place := add(place, shl(6, mload(add(widths, shl(5, i)))))
+            }
+            if iszero(isProved) { mstore(place, 0) }
+        }
+        noise = keccak256(inputs);
+        noise = keccak256(abi.encode(block.chainid, firstExecutor, app, sender, limbs, noise));
+        return bytes.concat(inputs, bytes8(noise));
+    }
+
+    /// @dev The header of the table that has `value`, as a client finds it.
+    function _headerOf(eint value) internal returns (Header memory) {
+        _evaluate();
+        return _headers[bytes23(eint.unwrap(value))];
+    }
+
+    /// @dev The lists by which a read shows the rule of the table that has `value`, for its row.
+    function _rowGrants(eint value) internal returns (bytes32[] memory, bytes32[] memory) {
+        (Header memory header, bytes23 id) = (_headerOf(value), bytes23(eint.unwrap(value)));
+        uint8 row = uint8(eint.unwrap(value)[23]);
+        bytes32 noteHash = row < header.rows ? _noteHashes[id][row] : bytes32(0);
+        return TableTrace.asGrants(header, id, _leaves[id], row, noteHash);
     }
 
     /// @dev Evaluates what was logged since `vm.recordLogs`, and counts the handles that are new.
@@ -138,9 +203,11 @@ abstract contract Network {
         logs = vm.getRecordedLogs();
         for (uint256 i; i < logs.length; ++i) {
             if (logs[i].topics.length == 0) continue;
-            if (logs[i].topics[0] == Executor.ProgramRan.selector) {
+            if (logs[i].topics[0] == ProgramRuns.ProgramRan.selector) {
                 newHandles += _evaluate(Trace.decode(logs[i].data).steps);
-            } else if (logs[i].topics[0] == ReadAccess.GrantedForever.selector) {
+            } else if (logs[i].topics[0] == TableRuns.TableRan.selector) {
+                newHandles += _evaluate(bytes23(logs[i].topics[1]), TableTrace.decode(logs[i]));
+            } else if (logs[i].topics[0] == PermanentGrants.GrantedForever.selector) {
                 (,,, bytes32[] memory list) =
                     abi.decode(logs[i].data, (address, address, bool, bytes32[]));
                 for (uint256 j; j < list.length; ++j) {
@@ -224,8 +291,11 @@ abstract contract Network {
     function _accessOf(eint value, address reader) internal returns (ReadAccess.Access memory) {
         _evaluate();
         bytes32[] memory list = _lists[eint.unwrap(value)][reader];
-        bytes32[][] memory grants = new bytes32[][](list.length == 0 ? 0 : 1);
-        if (list.length != 0) grants[0] = list;
+        bool isInTable = Tables.isInTable(eint.unwrap(value));
+        bytes32[][] memory grants =
+            new bytes32[][]((list.length == 0 ? 0 : 1) + (isInTable ? 2 : 0));
+        if (isInTable) (grants[0], grants[1]) = _rowGrants(value);
+        if (list.length != 0) grants[grants.length - 1] = list;
         return executor.accessOf(reader, _listOf(eint.unwrap(value)), grants);
     }
 
@@ -317,6 +387,13 @@ abstract contract Network {
         for (uint256 i; i < 8; ++i) {
             limbs[i] = op == Op.Add ? a[i] + b[i] : op == Op.Sub ? a[i] - b[i] : -a[i];
         }
+    }
+
+    function _evaluate(bytes23 id, TableEvent memory ran) private returns (uint256 newHandles) {
+        _headers[id] = TableTrace.header(ran);
+        (_leaves[id], _noteHashes[id]) =
+        (TableTrace.leaves(ran.table), TableTrace.noteHashes(ran.table));
+        return _evaluate(TableTrace.steps(id, ran));
     }
 
     function _evaluate(Step[] memory steps) private returns (uint256 newHandles) {

@@ -51,6 +51,7 @@ interface Vm {
     function snapshotState() external returns (uint256 id);
     function revertToState(uint256 id) external returns (bool);
     function getBlockNumber() external view returns (uint256);
+    function getBlockTimestamp() external view returns (uint256);
     function assertLe(uint256 left, uint256 right) external pure;
     function assertEq(address left, address right) external pure;
     function assertEq(int256 left, int256 right) external pure;

@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {Executor} from "../../src/Executor.sol";
+import {ProgramRuns} from "../../src/executor/ProgramRuns.sol";
 import {Op} from "../../src/lib/Handles.sol";
 import {Vm} from "./Test.sol";
 
@@ -50,7 +50,7 @@ library Trace {
         all = new Ran[](logs.length);
         uint256 count;
         for (uint256 i; i < logs.length; ++i) {
-            if (logs[i].topics[0] == Executor.ProgramRan.selector) {
+            if (logs[i].topics[0] == ProgramRuns.ProgramRan.selector) {
                 all[count++] = decode(logs[i].data);
             }
         }

@@ -6,13 +6,13 @@
 
 use std::sync::LazyLock;
 
-use alloy_primitives::{Address, B256, Bytes, hex};
+use alloy_primitives::{B256, Bytes, hex};
 use alloy_sol_types::{SolCall, SolValue};
 use futures::future::try_join_all;
 use serde_json::json;
-use veilpay_protocol::RequestId;
 use veilpay_protocol::abi::Decryption::{Read, mayReadCall, requestedAtCall};
 use veilpay_protocol::abi::Executor::Access;
+use veilpay_protocol::{Contracts, Executing, RequestId};
 
 use crate::{Header, Rpc, RpcError, Tag, until_found};
 
@@ -71,16 +71,23 @@ impl Rpc {
         Ok(client.starts_with("veilpay-ledger/"))
     }
 
+    /// The executor and the Decryption contract whose views answer for all of the network's at that block.
+    pub async fn newest(&self, contracts: &Contracts, tag: Tag) -> Result<Executing, RpcError> {
+        let Some(second) = contracts.second else { return Ok(contracts.first()) };
+        let code: Bytes = self.read_state("eth_getCode", json!(second.decryption), tag).await?;
+        Ok(if code.is_empty() { contracts.first() } else { second })
+    }
+
     /// What the access list says of each read.
     pub async fn may_read(
         &self,
-        decryption: Address,
+        contracts: &Contracts,
         reads: impl IntoIterator<Item = Read>,
         block: impl Into<AskedAt<'_>>,
     ) -> Result<Answered<Access>, RpcError> {
         let (calls, at) = (fitting_calls(reads), block.into());
         let Answered { block, answers } =
-            at.join(try_join_all(calls.chunks(1).map(|call| self.probe(decryption, call, at))).await?);
+            at.join(try_join_all(calls.chunks(1).map(|call| self.probe(contracts, call, at))).await?);
         if !answers.iter().map(Vec::len).eq(calls.iter().map(|call| call.reads.len())) {
             return Err(RpcError::malformed("the answers do not match the reads"));
         }
@@ -90,25 +97,26 @@ impl Rpc {
     /// The block that took each request in, or zero.
     pub async fn requested_at(
         &self,
-        decryption: Address,
+        contracts: &Contracts,
         ids: impl IntoIterator<Item = RequestId>,
         block: impl Into<AskedAt<'_>>,
     ) -> Result<Vec<u64>, RpcError> {
         let block = block.into();
         let calls: Vec<_> = ids.into_iter().map(|id| requestedAtCall { id }).collect();
-        let probes = calls.chunks(LOOK_UPS_PER_PROBE).map(|calls| self.probe(decryption, calls, block));
+        let probes = calls.chunks(LOOK_UPS_PER_PROBE).map(|calls| self.probe(contracts, calls, block));
         Ok(block.join(try_join_all(probes).await?).answers)
     }
 
     /// An answer from another block counts as none, and the next backend is asked.
     async fn probe<C: SolCall>(
         &self,
-        to: Address,
+        contracts: &Contracts,
         calls: &[C],
         at: AskedAt<'_>,
     ) -> Result<Answered<C::Return>, RpcError> {
         let inputs: Vec<Bytes> = calls.iter().map(|call| call.abi_encode().into()).collect();
-        let data = Bytes::from([&PROBE[..], &(to, inputs).abi_encode_params()].concat());
+        let arguments = (contracts.decryption, inputs, contracts.second.unwrap_or_default().decryption);
+        let data = Bytes::from([&PROBE[..], &arguments.abi_encode_params()].concat());
         let probed = until_found(|| async {
             let answered = match (self.probe_once(&data, at).await, at) {
                 (Err(error), AskedAt::BlockOrFinalSince(block)) if error.may_lack_the_block() => {

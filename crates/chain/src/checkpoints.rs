@@ -11,7 +11,7 @@ use veilpay_protocol::{BatchId, Contracts, Event};
 use crate::{Header, RawLog, Rpc, RpcError, Tag};
 
 /// Hosted endpoints refuse longer batches.
-const CALLS_AT_ONCE: usize = 100;
+pub(crate) const CALLS_AT_ONCE: usize = 100;
 
 /// A checkpoint's event, which may be of a block that a restored ledger has lost.
 pub(crate) struct Record {

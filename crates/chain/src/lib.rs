@@ -5,10 +5,12 @@
 //! - [`follow`] and [`follow_logs`] turn the ledger into one stream of commits, reverts and finalizations.
 //!   The decisions are made by [`Follower`], which does no IO.
 //! - [`Sender`] sees an account's transactions through to finality, whatever happens to the ledger meanwhile.
+//! - [`Tables`] finds the grants of the table that made a handle.
 //! - [`verify_network`] checks that the ledger holds the contracts that a network file promises.
 #![warn(missing_docs)]
 
 mod access;
+
 mod checkpoints;
 mod finality;
 mod fitness;
@@ -17,6 +19,7 @@ mod receipts;
 mod rpc;
 mod send;
 mod sitting;
+mod tables;
 mod verify;
 
 pub use access::{Answered, AskedAt};
@@ -32,4 +35,5 @@ pub use send::{
     DEFAULT_MAX_FEE_GWEI, MAX_TX_GAS, Pending, Receipt, SendError, Sender, Status, Tx, Watcher, deploy,
     set_max_fee_gwei,
 };
+pub use tables::{FinalTable, Tables};
 pub use verify::{VerifyError, check_adoption, verify_network, wait_until_verified};

@@ -1,6 +1,6 @@
 //! Holds a network file against the ledger.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use alloy_primitives::{B256, Bytes, hex};
 use alloy_sol_types::SolValue;
@@ -103,13 +103,18 @@ pub async fn check_adoption(rpc: &Rpc, network: &Network) -> Result<(), VerifyEr
 }
 
 /// [`verify_network`] for a node, which outwaits a ledger that is down or behind. It never returns for a view that
-/// is outdated, since a node must not begin work with members who have left. That node is started again.
-pub async fn wait_until_verified(rpc: &Rpc, network: &Network) -> Result<(), VerifyError> {
+/// is outdated, since a node must not begin work with members who have left. That node is started again, or its
+/// `view` gives a later one.
+pub async fn wait_until_verified(rpc: &Rpc, view: impl Fn() -> Arc<Network>) -> Result<(), VerifyError> {
     let mut retries = 0;
     loop {
         let is_outdated = async {
+            let network = &view();
             verify_network(rpc, network).await?;
-            Ok::<_, VerifyError>(rpc.is_outdated(network).await?)
+            // A view that has a revision came from the ledger, and not from the file.
+            let is_of_the_file = network.revision.is_zero();
+            let is_revised = is_of_the_file && !rpc.revision(network, Tag::Finalized).await?.is_zero();
+            Ok::<_, VerifyError>(is_revised || rpc.is_outdated(network).await?)
         };
         match is_outdated.await {
             Ok(true) => {}

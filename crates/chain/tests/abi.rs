@@ -5,7 +5,8 @@ use alloy_sol_types::{SolCall, SolEvent, SolEventInterface, SolInterface, SolStr
 use veilpay_protocol::abi;
 
 fn compiled(contract: &str) -> JsonAbi {
-    let file = format!("{}/../../contracts/artifacts/{contract}.abi.json", env!("CARGO_MANIFEST_DIR"));
+    let folder = if contract == "Registrar" { "released/45467612" } else { "artifacts" };
+    let file = format!("{}/../../contracts/{folder}/{contract}.abi.json", env!("CARGO_MANIFEST_DIR"));
     serde_json::from_str(&std::fs::read_to_string(file).unwrap()).unwrap()
 }
 
@@ -55,8 +56,11 @@ macro_rules! check {
 #[test]
 fn every_call_takes_and_returns_what_its_contract_does() {
     check!(check_call, Executor::ExecutorCalls: allowCall allowReadCall revokeCall canReadCall canUseCall
-        appThatGrantedCall deployedAtCall
-        setQuotaCall offerQuotaCall setPricesCall setSponsorshipCall sponsorOfCall quotaOfCall pricesCall);
+        appThatGrantedCall deployedAtCall runTableCall tableOfCall
+        setQuotaCall offerQuotaCall setPricesCall setSponsorshipCall sponsorOfCall quotaOfCall pricesCall
+        registrarCall roundCall nominateCall);
+    check!(check_call, Releases::ReleasesCalls: codeOfCall);
+    check!(check_call, Succession::SuccessionCalls: followCall followsCall);
     check!(check_call, Registrar::RegistrarCalls: registrarKeyCall roundCall forwardCall nominateCall);
     check!(check_call, Create2Factory::Create2FactoryCalls: createCall);
     check!(check_call, AppRegistry::AppRegistryCalls: createCall originOfCall);
@@ -65,12 +69,13 @@ fn every_call_takes_and_returns_what_its_contract_does() {
     check!(check_call, Committees::CommitteesCalls: registerCall cardOfCall approveCall withdrawCall executeCall
         idOfCall approvalOfCall latestChangeCall progressCall dealCall confirmCall ceremonyOfCall dealingOfCall
         confirmationOfCall endorseCall reseatCall markOfCall endorsementOfCall publicKeysCall epochsCall sittingCall
-        formerOperatorsCall checkQuorumCall vouchCall vouchedCodeCall voucherOfCall);
+        formerOperatorsCall checkQuorumCall vouchCall vouchedCodeCall voucherOfCall revisionCall isBarredCall);
+    check!(check_call, Spares::SparesCalls: markCall lineupCall);
 }
 
 #[test]
 fn every_event_has_the_topics_and_data_that_its_contract_emits() {
-    check!(check_event, Executor::ExecutorEvents: ProgramRan GrantedForever Granted Revoked MadePublic);
+    check!(check_event, Executor::ExecutorEvents: TableRan ProgramRan GrantedForever Granted Revoked MadePublic);
     check!(check_event, Decryption::DecryptionEvents: Requested Denied);
     check!(check_event, Checkpoints::CheckpointsEvents: Recorded);
 }

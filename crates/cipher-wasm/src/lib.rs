@@ -2,10 +2,12 @@
 //!
 //! It only converts arguments. Whatever is random comes from the caller.
 
+use std::cell::OnceCell;
+
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::SeedableRng;
 use veilpay_cipher::{
-    Combiner, Error, InputContext, InputKey, Plaintext, PublicKeys, SealingKey, Share, Subject,
+    Channel, Combiner, Error, InputContext, InputKey, Plaintext, PublicKeys, SessionKey, Share, Subject,
 };
 use wasm_bindgen::prelude::*;
 use zeroize::Zeroizing;
@@ -49,18 +51,32 @@ impl InputUse {
     pub fn verify(self, input: &[u8], limbs: u8) -> bool {
         self.key.verify(input, limbs, &self.context).is_ok()
     }
+
+    /// A table's inputs with their one proof. There is a width for each value.
+    #[wasm_bindgen(js_name = encryptBatch)]
+    pub fn encrypt_batch(self, values: Vec<u64>, widths: &[u8], randomness: Vec<u8>) -> Result<Vec<u8>> {
+        let rng = &mut ChaCha20Rng::from_seed(Zeroizing::new(randomness)[..].try_into()?);
+        let values = Zeroizing::new(values);
+        if values.len() != widths.len() {
+            return Err(Error::Malformed("list of widths").into());
+        }
+        let amounts = Zeroizing::new(values.iter().copied().zip(widths.iter().copied()).collect::<Vec<_>>());
+        Ok(self.key.encrypt_batch(&amounts, &self.context, rng)?)
+    }
+
+    /// The operators' verdict on all of a table's inputs.
+    #[wasm_bindgen(js_name = verifyBatch)]
+    pub fn verify_batch(self, batch: &[u8], widths: &[u8]) -> bool {
+        self.key.verify_batch(batch, widths, &self.context).is_ok()
+    }
 }
 
-/// A key node's share, unless its answer does not open.
+/// The secret that a session shares with each of these answer keys, end to end. It is zero for a key of low order.
 #[wasm_bindgen]
-pub fn unseal(
-    secret_key: Vec<u8>,
-    request_id: &[u8],
-    key_node: u8,
-    sealed: &[u8],
-) -> Result<Option<Vec<u8>>> {
-    let key = SealingKey::from_bytes(Zeroizing::new(secret_key)[..].try_into()?);
-    Ok(key.open_answer(request_id.try_into()?, key_node, sealed).ok().map(|share| share.bytes))
+pub fn channels(secret_key: Vec<u8>, answer_keys: &[u8]) -> Result<Vec<u8>> {
+    let key = SessionKey::from_bytes(Zeroizing::new(secret_key)[..].try_into()?);
+    let channels = key.channels(answer_keys.as_chunks().0);
+    Ok(channels.iter().flat_map(|channel| channel.as_ref().map_or([0; 32], |it| *it.as_bytes())).collect())
 }
 
 /// One request's ciphertexts, and shares of it from different key nodes. `check` and `open` use it up.
@@ -69,6 +85,7 @@ pub struct Reading {
     keys: PublicKeys,
     request_id: [u8; 32],
     subjects: Vec<([u8; 32], Vec<u8>, u8)>,
+    decoded: OnceCell<veilpay_cipher::Result<Vec<Subject>>>,
     shares: Vec<Share>,
 }
 
@@ -86,13 +103,23 @@ impl Reading {
     #[wasm_bindgen(constructor)]
     pub fn new(public_keys: &[u8], request_id: &[u8]) -> Result<Self> {
         let (keys, request_id) = (PublicKeys::from_bytes(public_keys)?, request_id.try_into()?);
-        Ok(Self { keys, request_id, subjects: Vec::new(), shares: Vec::new() })
+        Ok(Self { keys, request_id, subjects: Vec::new(), decoded: OnceCell::new(), shares: Vec::new() })
     }
 
     /// Adds the request's next ciphertext.
     pub fn subject(&mut self, handle: &[u8], ciphertext: Vec<u8>, folded_limbs: u8) -> Result<()> {
         self.subjects.push((handle.try_into()?, ciphertext, folded_limbs));
         Ok(())
+    }
+
+    /// A key node's share, unless its answer does not open. All ciphertexts must have been added.
+    pub fn unseal(&self, channel: Vec<u8>, key_node: u8, sealed: &[u8]) -> Result<Option<Vec<u8>>> {
+        let secret = Zeroizing::new(channel);
+        let (channel, combiner) =
+            (Channel::from_bytes(secret[..].try_into()?), Combiner::new(&self.keys, 1)?);
+        let subjects = self.subjects().ok().filter(|_| secret[..] != [0; 32]);
+        let share = subjects.and_then(|it| combiner.unseal(&channel, &self.request_id, it, key_node, sealed));
+        Ok(share.map(|share| share.bytes))
     }
 
     /// Adds a share.
@@ -114,7 +141,7 @@ impl Reading {
         let combiner = Combiner::new(&self.keys, self.shares.len())?;
         let wrong = match self
             .subjects()
-            .and_then(|subjects| combiner.combine(&self.request_id, &subjects, &self.shares))
+            .and_then(|subjects| combiner.combine(&self.request_id, subjects, &self.shares))
         {
             Ok(plaintexts) => {
                 let limbs = plaintexts.iter().flat_map(Plaintext::to_limbs).flatten().collect();
@@ -127,8 +154,12 @@ impl Reading {
         Ok(Opened { wrong, ..Opened::default() })
     }
 
-    fn subjects(&self) -> veilpay_cipher::Result<Vec<Subject>> {
-        self.subjects.iter().map(|(handle, bytes, folded)| Subject::new(*handle, bytes, *folded)).collect()
+    fn subjects(&self) -> veilpay_cipher::Result<&[Subject]> {
+        let subject = |(handle, bytes, folded): &(_, Vec<u8>, _)| Subject::new(*handle, bytes, *folded);
+        self.decoded
+            .get_or_init(|| self.subjects.iter().map(subject).collect())
+            .as_deref()
+            .map_err(Error::clone)
     }
 }
 

@@ -11,7 +11,8 @@ use rustix::time::{ClockId, clock_gettime};
 use serde_json::json;
 use veilpay_cipher::testing::Dealer;
 use veilpay_cipher::{
-    AnswerJob, Ciphertext, Combiner, InputContext, InputKey, Plaintext, Result, SealingKey, Subject, Working,
+    AnswerJob, AnswerKey, Ciphertext, Combiner, InputContext, InputKey, KeyShare, Plaintext, Result,
+    SessionKey, Subject, Working,
 };
 
 const CONTEXT: InputContext = InputContext { chain_id: 1, executor: [1; 20], app: [2; 20], sender: [3; 20] };
@@ -58,28 +59,36 @@ fn statement(cents: &Ciphertext) -> Vec<Value> {
     amounts.into_iter().chain(sums).map(|(value, bound)| (value, bound, folded(bound))).collect()
 }
 
-/// One request, from the ciphertexts' bytes to the values. It leaves out the signatures on request and answers.
+/// One request, from the ciphertexts' bytes to the values. It leaves out the signature on the permit.
 fn measure_read(name: &str, dealer: &Dealer, values: &[Value], rng: &mut ChaCha20Rng) -> Result<()> {
     let encoded: Vec<_> = values.iter().map(|(value, _, folded)| (value.to_bytes(), *folded)).collect();
     let subjects: Vec<_> = encoded.iter().map(|(bytes, folded)| ([5; 32], &bytes[..], *folded)).collect();
-    let (node, reader) = (dealer.key_share(0), SealingKey::from_bytes(&READER));
-    let reader_key = &reader.public_key();
-    let jobs = [(); 8].map(|()| AnswerJob { request_id: &REQUEST, reader_key, values: subjects.clone() });
+    let (node, reader) = (dealer.key_share(0), SessionKey::from_bytes(&READER));
+    let (seats, answer_keys) = ([0, 2, 3, 5, 6, 8, 9, 11, 12], [(); 9].map(|()| AnswerKey::generate(rng)));
+    let answer = |node: &KeyShare, key: &AnswerKey, count: usize, rng: &mut ChaCha20Rng| {
+        let channels = key.channels(&vec![reader.public_key(); count]);
+        let job = |channel| AnswerJob { request_id: &REQUEST, channel, values: subjects.clone() };
+        node.answer_all(&Vec::from_iter(channels.iter().flatten().map(job)), rng)
+    };
     for count in [1, 8] {
         measure_each(&format!("{name}: key node, in a batch of {count}"), count, || {
-            node.answer_all(&jobs[..count], rng)
+            answer(&node, &answer_keys[0], count, rng)
         });
     }
 
-    let mut sealed = Vec::new();
-    for index in [0, 2, 3, 5, 6, 8, 9, 11, 12] {
-        sealed.push((index, dealer.key_share(index).answer_all(&jobs[..1], rng).remove(0)?));
+    let mut answers = Vec::new();
+    for (seat, key) in seats.into_iter().zip(&answer_keys) {
+        answers.push((seat, key.public_key(), answer(&dealer.key_share(seat), key, 1, rng).remove(0)?));
     }
-    let answers: Vec<_> = sealed.iter().map(|(index, bytes)| (*index, &bytes[..])).collect();
-    let combiner = Combiner::new(dealer.public_keys(), 9)?;
+    let agree = || reader.channels(&Vec::from_iter(answers.iter().map(|answer| answer.1)));
+    let (combiner, channels) = (Combiner::new(dealer.public_keys(), 9)?, agree());
+    measure(&format!("{name}: reader, once for a session"), agree);
     let read = || {
-        let shares: Vec<_> = reader.open_answers(&REQUEST, &answers).into_iter().collect::<Result<_>>()?;
         let subjects: Vec<_> = Subject::new_all(&subjects).into_iter().collect::<Result<_>>()?;
+        let unseal = |((seat, _, sealed), channel): (&(_, _, Vec<u8>), _)| {
+            combiner.unseal(channel, &REQUEST, &subjects, *seat, sealed)
+        };
+        let shares: Vec<_> = answers.iter().zip(channels.iter().flatten()).filter_map(unseal).collect();
         let opened = combiner.combine(&REQUEST, &subjects, &shares)?;
         Plaintext::decode_all(
             &opened.iter().zip(values).map(|(it, value)| (it, value.1, value.1)).collect::<Vec<_>>(),
@@ -95,14 +104,14 @@ fn measure_read(name: &str, dealer: &Dealer, values: &[Value], rng: &mut ChaCha2
             "requestId": hex::encode(REQUEST),
             "secretKey": hex::encode(READER),
             "subjects": subjects.collect::<Vec<_>>(),
-            "answers": answers.iter().map(|(index, bytes)| (index, hex::encode(bytes))).collect::<Vec<_>>(),
+            "answers": answers.iter().map(|(seat, key, sealed)| (seat, hex::encode(key), hex::encode(sealed))).collect::<Vec<_>>(),
         });
         std::fs::write(format!("{folder}/{name}.json"), job.to_string())
             .expect("cannot write into that folder");
     }
     measure(&format!("{name}: reader"), read);
     let ciphertexts: usize = encoded.iter().map(|(bytes, _)| bytes.len()).sum();
-    println!("{name}: an answer has {ciphertexts} bytes of ciphertexts, and {} sealed", answers[0].1.len());
+    println!("{name}: an answer has {ciphertexts} bytes of ciphertexts, and {} sealed", answers[0].2.len());
     Ok(())
 }
 
@@ -120,6 +129,13 @@ fn main() -> Result<()> {
         measure_each(&format!("input: verify, 4 limbs, in a batch of {count}"), count, || {
             key.verify_all(&inputs)
         });
+    }
+    for count in [5, 50, 200] {
+        let (amounts, widths) = (vec![(512_345, 4); count], vec![4; count]);
+        let batch = key.encrypt_batch(&amounts, &CONTEXT, rng)?;
+        let name = format!("table of {count} inputs, {} bytes each", batch.len() / count);
+        measure_each(&format!("{name}: prove"), count, || key.encrypt_batch(&amounts, &CONTEXT, rng));
+        measure_each(&format!("{name}: verify"), count, || key.verify_batch(&batch, &widths, &CONTEXT));
     }
     measure("add, 5 limbs", || net.add(&net));
     measure("mul, 4 limbs by 2,200", || pay.mul(2_200));

@@ -8,8 +8,9 @@ use crate::encoding::{TranscriptExt, WORD};
 use crate::group::{self, G, Point};
 use crate::keys::check_threshold;
 use crate::polynomial::{lagrange_at_zero, scaled_lagrange_at_zero};
+use crate::session::seal_context;
 use crate::share::ShareProof;
-use crate::{Error, Plaintext, PublicKeys, Result, Share, Subject};
+use crate::{Channel, Error, Plaintext, PublicKeys, Result, Share, Subject};
 
 /// Turns shares into plaintext. There is no way to combine shares without verifying them.
 #[derive(Clone, Debug)]
@@ -23,6 +24,22 @@ impl Combiner {
     pub fn new(keys: &PublicKeys, threshold: usize) -> Result<Self> {
         check_threshold(threshold, keys.key_nodes())?;
         Ok(Self { keys: keys.clone(), threshold })
+    }
+
+    /// Takes the seal off an answer. `None` unless the channel's other end made it for this request and these subjects,
+    /// in this seat of this committee. So if the share then proves wrong, that end has lied.
+    pub fn unseal(
+        &self,
+        channel: &Channel,
+        request_id: &[u8; 32],
+        subjects: &[Subject],
+        key_node: u8,
+        sealed: &[u8],
+    ) -> Option<Share> {
+        let (public, bindings) =
+            (self.keys.shares.get(usize::from(key_node))?, subjects.iter().map(|subject| &subject.binding));
+        let bytes = channel.open(&seal_context(request_id, bindings, key_node, public), sealed)?;
+        Some(Share { key_node, bytes })
     }
 
     /// Verifies and combines the shares of the first `threshold` distinct key nodes, into a plaintext for each subject.

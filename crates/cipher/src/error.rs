@@ -9,6 +9,8 @@ pub enum Error {
     Malformed(&'static str),
     #[error("a width of {0} limbs is not between 1 and 8")]
     BadWidth(u8),
+    #[error("a batch of inputs has 1 to 4,096 limbs, and this one has {0}")]
+    BadBatchSize(usize),
     #[error("the amount does not fit in {limbs} bytes")]
     OutOfRange { limbs: u8 },
     #[error("the input's proof does not hold for this key, chain, contract and sender")]

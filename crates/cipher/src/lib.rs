@@ -7,10 +7,10 @@
 //!
 //! | Who | Uses |
 //! |---|---|
-//! | whoever submits an amount | [`InputKey::encrypt`] |
+//! | whoever submits an amount | [`InputKey::encrypt`], or [`InputKey::encrypt_batch`] for a table |
 //! | operators | [`InputKey::verify_all`], the arithmetic on [`Ciphertext`] or its faster form, [`Working`] |
-//! | key nodes | [`Ceremony`] or [`Sharing`] for a share, then [`KeyShare::answer_all`] |
-//! | whoever reads an amount | [`SealingKey::open_answers`], [`Combiner::combine`], [`Plaintext::decode_all`] |
+//! | key nodes | [`Ceremony`] or [`Sharing`] for a share, then [`AnswerKey::channels`] and [`KeyShare::answer_all`] |
+//! | whoever reads an amount | [`SessionKey::channels`], [`Combiner::unseal`], [`Combiner::combine`], [`Plaintext::decode_all`] |
 #![warn(missing_docs)]
 
 mod ceremony;
@@ -28,6 +28,7 @@ mod range_proof;
 #[cfg(feature = "testing")]
 mod reader_work;
 mod seal;
+mod session;
 mod share;
 mod sharing;
 #[cfg(test)]
@@ -43,10 +44,11 @@ pub use combine::Combiner;
 pub use decode::{MAX_BOUND, Plaintext, value_of};
 pub use error::{Error, Result};
 pub use group::lanes;
-pub use input::{InputContext, InputKey, input_len, input_width};
+pub use input::{InputContext, InputKey, MAX_BATCH_LIMBS, batch_len, input_len, input_width};
 pub use keys::{KeyShare, PublicKeys};
 pub use rand_core::CryptoRngCore;
 pub use seal::SealingKey;
+pub use session::{AnswerKey, Channel, SessionKey};
 pub use share::{AnswerJob, Partial, Share};
 pub use sharing::{DealingKey, PreviousCommittee, Sharing, VerifiedDealing};
 pub use subject::{EncodedSubject, Subject};

@@ -1,7 +1,6 @@
-//! Sealing to one recipient: HPKE (RFC 9180) in base mode, with X25519, HKDF-SHA256 and ChaCha20-Poly1305.
+//! How the first release sealed dealt shares: HPKE (RFC 9180) in base mode, with X25519, HKDF-SHA256 and ChaCha20-Poly1305.
 //!
-//! The `hpke` crate does each key agreement by itself, so the key schedule is written out here. A test holds the two
-//! against each other.
+//! The key schedule is written out here, and a test holds it against the `hpke` crate.
 
 use std::fmt;
 
@@ -23,21 +22,15 @@ const KEM: Suite = Suite(b"KEM\x00\x20");
 const SCHEDULE: Suite = Suite(b"HPKE\x00\x20\x00\x01\x00\x03");
 const BASE_MODE: u8 = 0;
 
-/// An X25519 secret key: a key node's lasting one, or a reader's for a single request.
+/// The X25519 key to which a founder of the first release was dealt its share.
 #[derive(Clone)]
 pub struct SealingKey {
     secret: Zeroizing<Word>,
     public: Word,
 }
 
-/// Something to seal, or to open. It opens only with the same `info`.
-pub(crate) struct Message<'a> {
-    pub info: Vec<u8>,
-    pub bytes: &'a [u8],
-}
-
 impl SealingKey {
-    /// A new key, as a reader makes for each request.
+    /// A new one.
     pub fn generate(rng: &mut impl CryptoRngCore) -> Self {
         Self::from_bytes(&random(rng))
     }
@@ -53,20 +46,10 @@ impl SealingKey {
     }
 
     pub(crate) fn open(&self, info: &[u8], sealed: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
-        self.open_all(&[Message { info: info.to_vec(), bytes: sealed }]).remove(0)
-    }
-
-    pub(crate) fn open_all(&self, sealed: &[Message]) -> Vec<Option<Zeroizing<Vec<u8>>>> {
-        // What is too short gets a sender of low order, and fails like one.
-        let pairs: Vec<_> = sealed
-            .iter()
-            .map(|sealed| (&*self.secret, sealed.bytes.first_chunk().unwrap_or(&[0; WORD])))
-            .collect();
-        let open = |((Message { info, bytes }, (_, sender)), agreed): ((&Message, &(_, &Word)), _)| {
-            let (cipher, nonce) = schedule(agreed, sender, &self.public, info)?;
-            cipher.decrypt(&nonce, &bytes[WORD..]).ok().map(Zeroizing::new)
-        };
-        sealed.iter().zip(&pairs).zip(group::x25519(&pairs).iter()).map(open).collect()
+        let (sender, bytes) = sealed.split_first_chunk()?;
+        let (cipher, nonce) =
+            schedule(&group::x25519(&[(&*self.secret, sender)])[0], sender, &self.public, info)?;
+        cipher.decrypt(&nonce, bytes).ok().map(Zeroizing::new)
     }
 }
 
@@ -76,27 +59,17 @@ impl fmt::Debug for SealingKey {
     }
 }
 
+/// Fails for a recipient of low order, to which anyone could open the result.
 pub(crate) fn seal(
     recipient: &Word,
     info: &[u8],
     plaintext: &[u8],
     rng: &mut impl CryptoRngCore,
 ) -> Result<Vec<u8>> {
-    seal_all(&[(recipient, Message { info: info.to_vec(), bytes: plaintext })], rng).remove(0)
-}
-
-/// Seals each message to its recipient. That fails for one of low order, to which anyone could open the result.
-pub(crate) fn seal_all(messages: &[(&Word, Message)], rng: &mut impl CryptoRngCore) -> Vec<Result<Vec<u8>>> {
-    let one_time_key = |_| KEM.expand::<WORD>(&KEM.extract(b"", b"dkp_prk", &*random(rng)), b"sk", b"");
-    let secrets: Vec<_> = messages.iter().map(one_time_key).collect();
-    let pairs: Vec<_> =
-        secrets.iter().zip(messages).map(|(secret, message)| (&**secret, message.0)).collect();
-    let senders = group::x25519_base(&pairs.iter().map(|pair| pair.0).collect::<Vec<_>>());
-    let seal = |(((recipient, Message { info, bytes }), sender), agreed): ((&(&Word, Message), &Word), _)| {
-        let (cipher, nonce) = schedule(agreed, sender, recipient, info).ok_or(Error::BadSealingKey)?;
-        Ok([sender, &cipher.encrypt(&nonce, *bytes).map_err(|_| Error::Malformed("message"))?[..]].concat())
-    };
-    messages.iter().zip(&senders).zip(group::x25519(&pairs).iter()).map(seal).collect()
+    let secret = KEM.expand::<WORD>(&KEM.extract(b"", b"dkp_prk", &*random(rng)), b"sk", b"");
+    let (sender, agreed) = (group::x25519_base(&[&secret])[0], group::x25519(&[(&*secret, recipient)]));
+    let (cipher, nonce) = schedule(&agreed[0], &sender, recipient, info).ok_or(Error::BadSealingKey)?;
+    Ok([&sender, &cipher.encrypt(&nonce, plaintext).map_err(|_| Error::Malformed("message"))?[..]].concat())
 }
 
 fn random(rng: &mut impl CryptoRngCore) -> Zeroizing<Word> {

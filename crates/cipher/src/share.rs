@@ -12,9 +12,9 @@ use zeroize::Zeroizing;
 use crate::encoding::{self, TranscriptExt, WORD, Word};
 use crate::group::{self, Point};
 use crate::keys::PublicKey;
-use crate::seal::{Message, seal, seal_all};
+use crate::session::seal_context;
 use crate::subject::Binding;
-use crate::{EncodedSubject, Error, KeyShare, PublicKeys, Result, SealingKey, Subject};
+use crate::{Channel, EncodedSubject, KeyShare, PublicKeys, Result, Subject};
 
 /// Two commitments and a response.
 const PROOF_BYTES: usize = 3 * WORD;
@@ -23,8 +23,8 @@ const PROOF_BYTES: usize = 3 * WORD;
 pub struct AnswerJob<'a> {
     /// The share's proof and its seal are bound to this.
     pub request_id: &'a [u8; 32],
-    /// The request's one-time public key.
-    pub reader_key: &'a [u8; 32],
+    /// With the reader's session.
+    pub channel: &'a Channel,
     /// In the request's order.
     pub values: Vec<EncodedSubject<'a>>,
 }
@@ -69,13 +69,11 @@ impl KeyShare {
         }
 
         let partials = self.partials(subjects);
-        let requests =
-            sound.iter().map(|(job, own)| (job.request_id, partials[own.clone()].iter().collect()));
-        let shares = self.prove(&requests.collect::<Vec<_>>(), rng);
-        let messages = sound.iter().zip(&shares).map(|((job, _), bytes)| {
-            (job.reader_key, Message { info: answer_info(job.request_id, self.index), bytes })
-        });
-        let mut sealed = seal_all(&messages.collect::<Vec<_>>(), rng).into_iter();
+        let requests: Vec<_> =
+            sound.iter().map(|(job, own)| (job.request_id, partials[own.clone()].iter().collect())).collect();
+        let shares = self.prove(&requests, rng);
+        let mut sealed = (sound.iter().zip(&requests).zip(&shares))
+            .map(|(((job, _), (id, parts)), share)| Ok(self.seal(id, parts, share, job.channel, rng)));
         errors.into_iter().filter_map(|error| error.map(Err).or_else(|| sealed.next())).collect()
     }
 
@@ -96,16 +94,28 @@ impl KeyShare {
         Share { key_node: self.index, bytes }
     }
 
-    /// A request's share, sealed to its one-time public key.
+    /// A request's share, sealed to its reader.
     pub fn answer<'a>(
         &self,
         request_id: &[u8; 32],
         partials: impl IntoIterator<Item = &'a Partial>,
-        public_key: &[u8; 32],
+        channel: &Channel,
         rng: &mut impl CryptoRngCore,
-    ) -> Result<Vec<u8>> {
-        let share = Zeroizing::new(self.share(request_id, partials, rng).bytes);
-        seal(public_key, &answer_info(request_id, self.index), &share, rng)
+    ) -> Vec<u8> {
+        let request = [(request_id, Vec::from_iter(partials))];
+        self.seal(request_id, &request[0].1, &self.prove(&request, rng)[0], channel, rng)
+    }
+
+    fn seal(
+        &self,
+        request_id: &Word,
+        parts: &[&Partial],
+        share: &[u8],
+        channel: &Channel,
+        rng: &mut impl CryptoRngCore,
+    ) -> Vec<u8> {
+        let bindings = parts.iter().map(|part| &part.binding);
+        channel.seal(&seal_context(request_id, bindings, self.index, &self.public), share, rng)
     }
 
     fn partials(&self, subjects: Vec<Subject>) -> Vec<Partial> {
@@ -151,31 +161,6 @@ impl KeyShare {
         }
         shares
     }
-}
-
-impl SealingKey {
-    /// Takes the seal off a key node's answer to this request.
-    pub fn open_answer(&self, request_id: &[u8; 32], key_node: u8, sealed: &[u8]) -> Result<Share> {
-        self.open_answers(request_id, &[(key_node, sealed)]).remove(0)
-    }
-
-    /// What [`Self::open_answer`] gives for each key node's answer.
-    pub fn open_answers(&self, request_id: &[u8; 32], answers: &[(u8, &[u8])]) -> Vec<Result<Share>> {
-        let sealed = answers
-            .iter()
-            .map(|&(key_node, bytes)| Message { info: answer_info(request_id, key_node), bytes });
-        let opened = answers.iter().zip(self.open_all(&sealed.collect::<Vec<_>>()));
-        opened
-            .map(|(&(key_node, _), opened)| match opened {
-                Some(opened) => Ok(Share { key_node, bytes: opened.to_vec() }),
-                None => Err(Error::BadShares { key_nodes: vec![key_node] }),
-            })
-            .collect()
-    }
-}
-
-pub(crate) fn answer_info(request_id: &[u8; 32], key_node: u8) -> Vec<u8> {
-    [&b"veilpay/answer/v1"[..], request_id, &[key_node]].concat()
 }
 
 fn share_len(hints: usize) -> usize {

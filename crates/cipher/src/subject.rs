@@ -77,9 +77,14 @@ impl fmt::Debug for Subject {
 }
 
 impl Binding {
+    pub fn to_bytes(self) -> [u8; 65] {
+        let mut bytes = [self.folded_limbs; 65];
+        bytes[..64].copy_from_slice([self.handle, self.digest].as_flattened());
+        bytes
+    }
+
     pub fn append_to(&self, transcript: &mut Transcript) {
-        transcript
-            .append_message(b"subject", &[&self.handle[..], &self.digest, &[self.folded_limbs]].concat());
+        transcript.append_message(b"subject", &self.to_bytes());
     }
 }
 

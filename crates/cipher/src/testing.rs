@@ -6,12 +6,15 @@ use rand_core::{CryptoRngCore, SeedableRng};
 
 use crate::decode::SCALE;
 use crate::encoding::signed_scalar;
-use crate::input::v2::{TAG_BYTES, tagged};
+use crate::input::v2::{TAG_BYTES, tag, tagged};
 use crate::input::witness;
 use crate::polynomial::Polynomial;
 pub use crate::reader_work::ReaderWork;
-use crate::share::answer_info;
-use crate::{Ciphertext, InputContext, InputKey, KeyShare, Plaintext, PublicKeys, Result, Share, group};
+use crate::session::seal_context;
+use crate::{
+    Channel, Ciphertext, InputContext, InputKey, KeyShare, Plaintext, PublicKeys, Result, Share, Subject,
+    group,
+};
 
 /// Holds a whole key, derived from a seed.
 pub struct Dealer {
@@ -79,12 +82,22 @@ pub fn retagged(input: &[u8], limbs: u8, context: &InputContext) -> Vec<u8> {
     tagged(&input[..input.len().saturating_sub(TAG_BYTES)], limbs, context)
 }
 
-/// Seals any share as a key node's answer, which is how a test makes one lie.
+/// The same for a batch of inputs of these widths.
+pub fn retagged_batch(batch: &[u8], widths: &[u8], context: &InputContext) -> Vec<u8> {
+    let body = &batch[..batch.len().saturating_sub(TAG_BYTES)];
+    [body, &tag(body, widths.iter().map(|&limbs| u64::from(limbs)).sum(), context)].concat()
+}
+
+/// Seals any share as a key node's answer, which is how a test makes one lie. Panics if there is no such key node.
 pub fn seal_answer(
+    keys: &PublicKeys,
     request_id: &[u8; 32],
+    subjects: &[Subject],
     share: &Share,
-    public_key: &[u8; 32],
+    channel: &Channel,
     rng: &mut impl CryptoRngCore,
-) -> Result<Vec<u8>> {
-    crate::seal::seal(public_key, &answer_info(request_id, share.key_node), &share.bytes, rng)
+) -> Vec<u8> {
+    let (public, bindings) =
+        (&keys.shares[usize::from(share.key_node)], subjects.iter().map(|subject| &subject.binding));
+    channel.seal(&seal_context(request_id, bindings, share.key_node, public), &share.bytes, rng)
 }

@@ -60,6 +60,19 @@ impl Working {
         Self { value: self.value.fold(), ..*self }
     }
 
+    /// Whether it is the public number zero, whose bytes are all zero. An encrypted zero is not.
+    pub fn is_plain_zero(&self) -> bool {
+        group::encode(&self.value.points).as_flattened().iter().all(|&byte| byte == 0)
+    }
+
+    /// The same value in at least so many limbs.
+    pub fn widened(self, limbs: u8) -> Self {
+        if self.value.limbs() >= limbs {
+            return self;
+        }
+        Self { value: self.value.add(&Ciphertext::zero(limbs)), ..self }
+    }
+
     /// What [`Ciphertext::to_bytes`] gives for each value.
     pub fn encode_all(values: &[&Self]) -> Vec<Vec<u8>> {
         let points = |is_halved| {

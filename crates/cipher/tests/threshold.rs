@@ -5,7 +5,8 @@ use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 use veilpay_cipher::testing::Dealer;
 use veilpay_cipher::{
-    Ceremony, Ciphertext, Combiner, Error, InputContext, InputKey, PublicKeys, SealingKey, Share, Subject,
+    AnswerKey, Ceremony, Channel, Ciphertext, Combiner, Error, InputContext, InputKey, PublicKeys,
+    SealingKey, SessionKey, Share, Subject,
 };
 
 const CONTEXT: InputContext = InputContext { chain_id: 1, executor: [1; 20], app: [2; 20], sender: [3; 20] };
@@ -15,6 +16,13 @@ const VALUE: i128 = -123_456_789;
 
 fn rng() -> ChaCha20Rng {
     ChaCha20Rng::seed_from_u64(1)
+}
+
+/// The key node's end of a new channel, and the reader's.
+fn channel(reader: &SessionKey, rng: &mut ChaCha20Rng) -> [Channel; 2] {
+    let node = AnswerKey::generate(rng);
+    [node.channels(&[reader.public_key()]), reader.channels(&[node.public_key()])]
+        .map(|mut it| it.remove(0).unwrap())
 }
 
 fn secret_value(keys: &PublicKeys) -> Ciphertext {
@@ -72,13 +80,14 @@ fn thirteen_nodes_make_one_key_that_nine_of_them_can_use() {
     assert!(nodes.iter().all(|(theirs, _)| *theirs == keys));
 
     let subjects = [Subject::new(HANDLE, &secret_value(&keys).to_bytes(), 3).unwrap()];
-    let reader = SealingKey::generate(rng);
-    let mut shares = Vec::new();
+    let (reader, combiner, mut shares) =
+        (SessionKey::generate(rng), Combiner::new(&keys, 9).unwrap(), Vec::new());
     for (_, key) in &nodes[4..] {
-        let sealed = key.answer(&REQUEST, [&key.partial(&subjects[0])], &reader.public_key(), rng).unwrap();
-        shares.push(reader.open_answer(&REQUEST, key.index(), &sealed).unwrap());
+        let [at_node, at_reader] = channel(&reader, rng);
+        let sealed = key.answer(&REQUEST, [&key.partial(&subjects[0])], &at_node, rng);
+        shares.push(combiner.unseal(&at_reader, &REQUEST, &subjects, key.index(), &sealed).unwrap());
     }
-    let plaintext = Combiner::new(&keys, 9).unwrap().combine(&REQUEST, &subjects, &shares).unwrap();
+    let plaintext = combiner.combine(&REQUEST, &subjects, &shares).unwrap();
     assert_eq!(plaintext[0].decode(255), Ok(VALUE));
 }
 
@@ -211,16 +220,46 @@ fn only_the_true_value_passes_as_a_claim() {
 fn an_answer_opens_only_for_its_reader_request_and_key_node() {
     let Opening { dealer, combiner, subjects, .. } = opening();
     let (key, rng) = (dealer.key_share(3), &mut rng());
-    let (reader, stranger) = (SealingKey::generate(rng), SealingKey::generate(rng));
-    let partial = key.partial(&subjects[0]);
-    let sealed = key.answer(&REQUEST, [&partial, &partial], &reader.public_key(), rng).unwrap();
-    let share = reader.open_answer(&REQUEST, 3, &sealed).unwrap();
-    assert!(combiner.verify(&REQUEST, &[subjects[0].clone(), subjects[0].clone()], &share));
-    assert!(!combiner.verify(&REQUEST, &subjects, &share));
-    assert!(stranger.open_answer(&REQUEST, 3, &sealed).is_err());
-    assert!(reader.open_answer(&[9; 32], 3, &sealed).is_err());
-    assert!(reader.open_answer(&REQUEST, 4, &sealed).is_err());
-    assert_eq!(key.answer(&REQUEST, [&partial], &[0; 32], rng), Err(Error::BadSealingKey));
+    let (node, [reader, stranger]) = (AnswerKey::generate(rng), [(); 2].map(|()| SessionKey::generate(rng)));
+    let [ours, strangers] =
+        [&reader, &stranger].map(|it| it.channels(&[node.public_key()]).remove(0).unwrap());
+    let (partial, twice) = (key.partial(&subjects[0]), [subjects[0].clone(), subjects[0].clone()]);
+    let at_node = node.channels(&[reader.public_key()]).remove(0).unwrap();
+    let [sealed, again] = [(); 2].map(|()| key.answer(&REQUEST, [&partial, &partial], &at_node, rng));
+    let share = combiner.unseal(&ours, &REQUEST, &twice, 3, &sealed).unwrap();
+    assert!(combiner.verify(&REQUEST, &twice, &share) && !combiner.verify(&REQUEST, &subjects, &share));
+    assert_ne!(sealed[..12], again[..12], "a nonce is used twice");
+    assert!(combiner.unseal(&strangers, &REQUEST, &twice, 3, &sealed).is_none());
+    assert!(combiner.unseal(&channel(&reader, rng)[1], &REQUEST, &twice, 3, &sealed).is_none());
+    assert!(combiner.unseal(&ours, &[9; 32], &twice, 3, &sealed).is_none());
+    assert!([4, 13].iter().all(|&seat| combiner.unseal(&ours, &REQUEST, &twice, seat, &sealed).is_none()));
+}
+
+/// Or a gateway could have an honest key node named as a liar.
+#[test]
+fn a_right_share_does_not_open_where_it_would_look_wrong() {
+    let (Opening { dealer, combiner, .. }, rng) = (opening(), &mut rng());
+    let (key, bytes) = (dealer.key_share(3), secret_value(dealer.public_keys()));
+    let subject =
+        |handle, value: &Ciphertext, folded| [Subject::new(handle, &value.to_bytes(), folded).unwrap()];
+    let (right, [at_node, ours]) = (subject(HANDLE, &bytes, 3), channel(&SessionKey::generate(rng), rng));
+    let sealed = key.answer(&REQUEST, [&key.partial(&right[0])], &at_node, rng);
+    assert!(combiner.unseal(&ours, &REQUEST, &right, 3, &sealed).is_some());
+    let shifted = bytes.add(&Ciphertext::constant(1));
+    for other in [subject([6; 32], &bytes, 3), subject(HANDLE, &shifted, 3), subject(HANDLE, &bytes, 1)] {
+        assert!(combiner.unseal(&ours, &REQUEST, &other, 3, &sealed).is_none());
+    }
+    let of_another_epoch = Combiner::new(Dealer::new(9, 13, 77).public_keys(), 9).unwrap();
+    assert!(of_another_epoch.unseal(&ours, &REQUEST, &right, 3, &sealed).is_none());
+}
+
+#[test]
+fn no_channel_is_agreed_with_a_key_of_low_order() {
+    let (node, reader) = (AnswerKey::generate(&mut rng()), SessionKey::from_bytes(&[7; 32]));
+    let keys = [[0; 32], reader.public_key(), std::array::from_fn(|i| (i == 0).into())];
+    for channels in [node.channels(&keys), reader.channels(&keys)] {
+        assert_eq!(Vec::from_iter(channels.iter().map(Option::is_some)), [false, true, false]);
+    }
 }
 
 proptest! {
@@ -256,7 +295,8 @@ proptest! {
     fn noise_is_no_dealing_answer_or_set_of_keys(noise in prop::collection::vec(any::<u8>(), 0..400)) {
         let (ceremony, keys) = ceremony(2, 3);
         prop_assert!(ceremony.receive(1, &noise, 0, &keys[0]).is_err());
-        prop_assert!(keys[0].open_answer(&REQUEST, 0, &noise).is_err());
+        let Opening { combiner, subjects, .. } = opening();
+        prop_assert!(combiner.unseal(&Channel::from_bytes(&[1; 32]), &REQUEST, &subjects, 0, &noise).is_none());
         if let Ok(keys) = PublicKeys::from_bytes(&noise) {
             prop_assert_eq!(keys.to_bytes(), noise);
         }

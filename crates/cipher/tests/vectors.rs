@@ -1,13 +1,14 @@
-//! `vectors/cipher.json`, `inputs-v2.json` and `sharing.json` pin every byte format, for this crate and for other languages' SDKs.
+//! `vectors/cipher.json`, `inputs-v2.json`, `batches.json` and `sharing.json` pin every byte format, for this crate and for other languages' SDKs.
 //! After a deliberate change, run this test with `UPDATE_VECTORS=1`.
 
 use hex::encode;
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 use serde_json::{Value, json};
-use veilpay_cipher::testing::{Dealer, out_of_range_input};
+use veilpay_cipher::testing::{Dealer, out_of_range_input, seal_answer};
 use veilpay_cipher::{
-    Ciphertext, Combiner, DealingKey, InputContext, InputKey, PreviousCommittee, SealingKey, Sharing, Subject,
+    AnswerKey, Ciphertext, Combiner, DealingKey, InputContext, InputKey, PreviousCommittee, SessionKey,
+    Sharing, Subject,
 };
 
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors");
@@ -39,22 +40,35 @@ fn handle(ciphertext: &Ciphertext, bound: u64) -> [u8; 32] {
 
 /// Each result comes with its bound, and with how many limbs are folded.
 fn decryption(dealer: &Dealer, results: &[(Ciphertext, u64, u8)], rng: &mut ChaCha20Rng) -> Value {
-    let reader = SealingKey::from_bytes(&READER_SECRET);
+    let reader = SessionKey::from_bytes(&READER_SECRET);
     let subject = |(ciphertext, bound, folded): &(Ciphertext, u64, u8)| {
         Subject::new(handle(ciphertext, *bound), &ciphertext.to_bytes(), *folded)
     };
     let subjects: Vec<Subject> = results.iter().map(|result| subject(result).unwrap()).collect();
-    let mut answer = |dealer: &Dealer, index: u8| {
-        let key = dealer.key_share(index);
+    let (keys, combiner) = (dealer.public_keys(), Combiner::new(dealer.public_keys(), 9).unwrap());
+    let mut answer = |secrets: &Dealer, index: u8| {
+        let (key, answer_key) = (secrets.key_share(index), AnswerKey::generate(rng));
         let partials: Vec<_> = subjects.iter().map(|subject| key.partial(subject)).collect();
-        let sealed = key.answer(&REQUEST, &partials, &reader.public_key(), rng).unwrap();
-        let share = reader.open_answer(&REQUEST, index, &sealed).unwrap();
-        (json!({ "key_node": index, "sealed": hex(sealed), "share": hex(&share.bytes) }), share)
+        let channel = answer_key.channels(&[reader.public_key()]).remove(0).unwrap();
+        let sealed = match secrets.public_keys() == keys {
+            true => key.answer(&REQUEST, &partials, &channel, rng),
+            false => {
+                seal_answer(keys, &REQUEST, &subjects, &key.share(&REQUEST, &partials, rng), &channel, rng)
+            }
+        };
+        let share = combiner.unseal(&channel, &REQUEST, &subjects, index, &sealed).unwrap();
+        let answer = json!({
+            "key_node": index,
+            "answer_key": hex(answer_key.public_key()),
+            "channel": hex(channel.as_bytes()),
+            "sealed": hex(sealed),
+            "share": hex(&share.bytes),
+        });
+        (answer, share)
     };
     let (answers, shares): (Vec<_>, Vec<_>) =
         [0, 2, 3, 5, 6, 8, 9, 11, 12].map(|i| answer(dealer, i)).into_iter().unzip();
     let (wrong_answer, _) = answer(&Dealer::new(9, 13, 2), 1);
-    let combiner = Combiner::new(dealer.public_keys(), 9).unwrap();
     let plaintexts = combiner.combine(&REQUEST, &subjects, &shares).unwrap();
     let handles = results.iter().zip(plaintexts).map(|((ciphertext, bound, folded), plaintext)| {
         json!({
@@ -148,6 +162,26 @@ fn inputs_v2() -> Value {
     })
 }
 
+/// One part, and then two. Each is made from the ChaCha20 key `randomness`.
+fn batches() -> Value {
+    let (dealer, seed, randomness) = (Dealer::new(9, 13, 1), [7; 32], [8; 32]);
+    let key = InputKey::new(dealer.public_keys()).with_seed(seed);
+    let batches = [vec![(200, 1), (70_000, 3), (0, 2)], vec![(u64::MAX, 8); 9]].map(|amounts| {
+        let batch = key.encrypt_batch(&amounts, &CONTEXT, &mut ChaCha20Rng::from_seed(randomness)).unwrap();
+        let (values, widths): (Vec<_>, Vec<_>) =
+            amounts.iter().map(|(value, limbs)| (value.to_string(), *limbs)).unzip();
+        assert!(key.verify_batch(&batch, &widths, &CONTEXT).is_ok());
+        json!({ "values": values, "widths": widths, "batch": hex(batch) })
+    });
+    json!({
+        "public_keys": hex(dealer.public_keys().to_bytes()),
+        "seed": hex(seed),
+        "context": context(),
+        "randomness": hex(randomness),
+        "batches": batches,
+    })
+}
+
 /// Two of three key nodes hand their key to three seats, of which the last has no dealing key.
 fn sharing() -> Value {
     let (old, rng) = (Dealer::new(2, 3, 1), &mut ChaCha20Rng::seed_from_u64(1));
@@ -181,6 +215,7 @@ fn sharing() -> Value {
 fn the_formats_are_those_of_the_committed_vectors() {
     compare("cipher.json", vectors());
     compare("inputs-v2.json", inputs_v2());
+    compare("batches.json", batches());
     compare("sharing.json", sharing());
 }
 

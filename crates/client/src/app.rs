@@ -83,14 +83,20 @@ impl Client {
     ) -> Result<bool, Error> {
         let call =
             Executor::appThatGrantedCall { reader, list: list.iter().map(|handle| handle.0).collect() };
-        Ok(self.rpc().call(self.network().contracts.executor, &call, Tag::Head).await? == app.address)
+        let newest = self.rpc().newest(&self.network().contracts, Tag::Head).await?;
+        Ok(self.rpc().call(newest.executor, &call, Tag::Head).await? == app.address)
     }
 
     /// Checks that `app` may compute on `handle`. Do so before sending it anything derived from the handle's
     /// value, or it could learn a secret that belongs to another contract.
     pub async fn verify_holding(&self, app: &App, handle: Handle) -> Result<(), Error> {
         let call = Executor::canUseCall { handle: handle.0, account: app.address };
-        match self.rpc().call(self.network().contracts.executor, &call, Tag::Head).await? {
+        let (rpc, contracts) = (self.rpc(), &self.network().contracts);
+        let newest = rpc.newest(contracts, Tag::Head).await?.executor;
+        // Only firms and tokens may use in the second executor what they hold in the first.
+        match rpc.call(newest, &call, Tag::Head).await?
+            || newest != contracts.executor && rpc.call(contracts.executor, &call, Tag::Head).await?
+        {
             true => Ok(()),
             false => Err(Error::ForeignHandle { app: app.address, handle }),
         }

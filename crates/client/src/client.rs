@@ -3,22 +3,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::{Address, B256, Bytes};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use rand::{CryptoRng, RngCore, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use veilpay_chain::{Rpc, Tag, check_adoption, verify_network};
-use veilpay_cipher::{InputContext, InputKey, PublicKeys};
-use veilpay_protocol::wire::Answer;
+use veilpay_cipher::{InputContext, InputKey, PublicKeys, Share};
 use veilpay_protocol::{Handle, Input, Network, Operation, RequestId};
 
 use crate::freshness::{AsOf, refuse_stale_ledger, until_final};
 use crate::gateways::Gateways;
+use crate::permits::Permits;
 use crate::quota::Quotas;
 use crate::sitting::{Epoch, Sitting};
 use crate::threads::{Provers, Threads, Verifiers, off_thread};
 use crate::{App, Error};
 
-type OnLie = dyn Fn(RequestId, u8, &Answer) + Send + Sync;
+type OnLie = dyn Fn(RequestId, u8, &Share) + Send + Sync;
 
 /// A connection to one network, for any number of identities and requests. Clones share it, and all that it
 /// has learnt about gateways and key nodes.
@@ -34,6 +35,7 @@ pub(crate) struct Shared {
     first: Arc<Epoch>,
     pub rpc: Rpc,
     pub gateways: Gateways,
+    pub permits: Permits,
     pub quotas: Quotas,
     pub sitting: Arc<Sitting>,
     pub input_key: Arc<InputKey>,
@@ -59,7 +61,8 @@ impl Client {
 
     /// Like [`connect`](Self::connect), with a ledger endpoint of one's own.
     pub async fn connect_through(rpc: Rpc, network: impl Into<Arc<Network>>) -> Result<Self, Error> {
-        Self::join(rpc, network.into(), Duration::MAX).await
+        let network = network.into();
+        Self::join(rpc, Gateways::new(&network.gateways), network, Duration::MAX).await
     }
 
     /// For a command that acts on the ledger's state as the present. It refuses an endpoint that has stopped, and waits for
@@ -76,8 +79,12 @@ impl Client {
         timeout: Duration,
     ) -> Result<(Self, AsOf), Error> {
         let network = network.into();
-        let client = Self::join(Rpc::new(&network.ledger)?.within(timeout), network, timeout).await?;
-        let final_elsewhere = refuse_stale_ledger(client.rpc(), &client.shared.gateways).await?;
+        let (rpc, gateways) = (Rpc::new(&network.ledger)?.within(timeout), Gateways::new(&network.gateways));
+        let asked = gateways.separate();
+        let freshness = refuse_stale_ledger(&rpc, &asked).map(Ok);
+        let joined = Self::join(rpc.clone(), gateways, network, timeout);
+        let (client, final_elsewhere) = tokio::try_join!(joined, freshness)?;
+        let final_elsewhere = final_elsewhere?;
         let as_of = AsOf { final_elsewhere, ..client.as_of() };
         Ok((client, as_of))
     }
@@ -96,9 +103,16 @@ impl Client {
         AsOf { block: block.number, time_s: block.timestamp, final_elsewhere: None }
     }
 
-    async fn join(rpc: Rpc, network: Arc<Network>, timeout: Duration) -> Result<Self, Error> {
-        verify_network(&rpc, &network).await?;
-        check_adoption(&rpc, &network).await?;
+    async fn join(
+        rpc: Rpc,
+        gateways: Gateways,
+        network: Arc<Network>,
+        timeout: Duration,
+    ) -> Result<Self, Error> {
+        let verified = async {
+            verify_network(&rpc, &network).await?;
+            check_adoption(&rpc, &network).await
+        };
         let read = || async {
             let finalized = rpc.header(Tag::Finalized).await?;
             if finalized.number < network.deployed_at {
@@ -106,12 +120,16 @@ impl Client {
             }
             Epoch::read(&rpc, &network, finalized.tag()).await
         };
-        let first = Arc::new(Self::at_a_kept_block(read, Error::may_lack_the_block).await?);
+        // Both are asked at once. A network file that is wrong explains whatever else has failed.
+        let ((), first) =
+            tokio::try_join!(verified, Self::at_a_kept_block(read, Error::may_lack_the_block).map(Ok))?;
+        let first = Arc::new(first?);
         let shared = Shared {
-            gateways: Gateways::new(&network.gateways),
+            gateways,
             quotas: Quotas::new(rpc.clone(), &network).within(timeout),
             sitting: Arc::new(Sitting::new(first.clone())),
             input_key: Arc::new(InputKey::new(&first.keys).with_seed(network.contracts.input_seed().0)),
+            permits: Permits::default(),
             last_origin: Mutex::default(),
             liars: Mutex::default(),
             first,
@@ -137,7 +155,7 @@ impl Client {
     }
 
     /// A client for another person, who knows nothing of which gateways and key nodes have been slow or have
-    /// lied. It is cheap: the two share their sockets and the network's key.
+    /// lied. It is cheap: the two share their sockets and the network's key, but no permit.
     pub fn separate(&self) -> Self {
         self.through(self.shared.gateways.separate())
     }
@@ -156,14 +174,15 @@ impl Client {
             quotas: quotas.clone(),
             sitting: sitting.clone(),
             input_key: input_key.clone(),
+            permits: Permits::default(),
             last_origin: Mutex::default(),
             liars: Mutex::default(),
         };
         Self { shared: Arc::new(shared), ..self.clone() }
     }
 
-    /// Hands over the evidence whenever a key node has signed a wrong answer. `keep` must not block.
-    pub fn on_lie(self, keep: impl Fn(RequestId, u8, &Answer) + Send + Sync + 'static) -> Self {
+    /// Hands over each wrong share that a key node has sealed, with its seat. That proves nothing to others. `keep` must not block.
+    pub fn on_lie(self, keep: impl Fn(RequestId, u8, &Share) + Send + Sync + 'static) -> Self {
         Self { on_lie: Arc::new(keep), ..self }
     }
 
@@ -192,7 +211,7 @@ impl Client {
         &self.shared.first.keys
     }
 
-    /// The seats of the key nodes that have signed a wrong answer to this client.
+    /// The seats of the key nodes that have sealed a wrong share to this client.
     pub fn lying_key_nodes(&self) -> Vec<u8> {
         let (epoch, liars) = (self.shared.sitting.newest(), self.shared.liars.lock());
         (0..)
@@ -260,7 +279,7 @@ impl Client {
 impl Shared {
     pub fn name_liar(&self, key_node: Address) {
         if self.liars.lock().insert(key_node) {
-            tracing::warn!(%key_node, "a key node signed a wrong answer");
+            tracing::warn!(%key_node, "a key node sent a wrong share");
         }
     }
 }

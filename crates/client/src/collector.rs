@@ -1,16 +1,23 @@
-//! Gathers one request's shares, from any number of replies, until a threshold of them has been verified. No IO.
+//! Gathers one read's shares, from any number of replies, until a threshold of them has been verified. No IO.
 //!
-//! Shares are judged by their proofs. A signature is looked at only to settle who is to blame for a bad one: the
-//! key node if it signed it, and otherwise whoever carried it.
+//! Shares are judged by their proofs. The signature on an answer key is looked at only to settle who is to blame for a
+//! wrong share: the key node if it signed the key that sealed it, and otherwise whoever carried it.
+
+use std::sync::Arc;
 
 use alloy_primitives::Bytes;
-use veilpay_cipher::{Combiner, Error, Plaintext, SealingKey, Share, Subject, value_of};
+use veilpay_cipher::{Combiner, Error, Plaintext, Share, Subject, value_of};
 use veilpay_protocol::gateway::{AnswerGroup, SealedShares};
-use veilpay_protocol::wire::{Answer, MAX_BYTES_PER_LIMB};
-use veilpay_protocol::{Digest, Fold, Handle, Network, Request, RequestId, cost_of_reading};
+use veilpay_protocol::permit::SignedAnswerKey;
+use veilpay_protocol::wire::MAX_BYTES_PER_LIMB;
+use veilpay_protocol::{ANYONE, Digest, Fold, Handle, Network, RequestId, cost_of_reading};
 
-/// A key node that has been repaired answers again. But a bad one can sign any number of wrong answers before the right
-/// ones can exist, and each that is kept costs a verification then.
+use crate::asking::Seats;
+use crate::permits::Channels;
+use crate::query::Query;
+
+/// Through one gateway. A key node that has been repaired answers again. But a bad one can seal any number of wrong
+/// shares before the right ones can exist, and each that is kept costs a verification then.
 const ANSWERS_PER_KEY_NODE: usize = 2;
 
 /// One decrypted value.
@@ -33,12 +40,13 @@ pub(crate) struct Collector {
     id: RequestId,
     handles: Vec<Handle>,
     fold: Fold,
-    key: SealingKey,
+    channels: Arc<Channels>,
+    /// Everybody has the key of a public read, so anybody could have sealed its shares.
+    is_public: bool,
     /// Of the key nodes whose answers it holds.
     epoch: Option<u32>,
-    /// Between replies, only each key node's latest signed answers, or one small one that has not been checked.
     groups: Vec<Group>,
-    replies: u64,
+    lines: u64,
     /// The key nodes whose shares are checked alone before they may join a batch, since one wrong share spoils it.
     /// They are the known liars, and all once a batch has failed.
     doubted: Vec<u8>,
@@ -46,28 +54,27 @@ pub(crate) struct Collector {
 
 struct Group {
     ciphertexts: Vec<Bytes>,
+    subjects: Vec<Subject>,
     held: Vec<Held>,
 }
 
 struct Held {
-    answer: SealedShares,
-    /// The number of the reply that brought it.
-    reply: u64,
-    /// Once unsealed.
-    share: Option<Share>,
-    /// Its signature has been checked. In an outage a request holds too few answers over many replies.
-    is_signed: bool,
+    share: Share,
+    key: SignedAnswerKey,
+    /// The rank of the gateway that brought it, and the number of the line.
+    carrier: usize,
+    line: u64,
     /// Its share has been checked alone.
     is_checked: bool,
 }
 
-/// What one reply came to.
+/// What one line came to.
 #[derive(Default)]
 pub(crate) struct Findings {
     pub verified: Option<Result<Verified, Error>>,
-    /// Wrong answers that their key nodes signed.
-    pub lies: Vec<(u8, Answer)>,
-    /// Key nodes in whose name came something useless that they did not sign.
+    /// Wrong shares that their key nodes sealed.
+    pub lies: Vec<Share>,
+    /// Key nodes in whose name the line had something useless that may not be theirs.
     pub spoiled: Vec<u8>,
 }
 
@@ -80,43 +87,52 @@ pub(crate) struct Verified {
 }
 
 impl Collector {
-    pub fn new(id: RequestId, request: &Request, key: SealingKey, liars: Vec<u8>) -> Self {
-        let (handles, fold) = (request.handles.clone(), request.fold);
-        Self { id, handles, fold, key, epoch: None, groups: Vec::new(), replies: 0, doubted: liars }
+    pub fn new(query: &Query, liars: Vec<u8>) -> Self {
+        Self {
+            id: query.id,
+            handles: query.read.handles.clone(),
+            fold: query.read.fold,
+            channels: query.channels.clone(),
+            is_public: query.reader == ANYONE,
+            epoch: None,
+            groups: Vec::new(),
+            lines: 0,
+            doubted: liars,
+        }
     }
 
-    pub fn absorb(&mut self, answers: Vec<AnswerGroup>, network: &Network, combiner: &Combiner) -> Findings {
-        self.replies += 1;
+    /// The most key nodes whose shares came through this gateway, agree on the ciphertexts, and may yet be right.
+    pub fn held_from(&self, carrier: usize) -> Seats {
+        let seats = |group: &Group| {
+            let its = group.held.iter().filter(|held| held.carrier == carrier);
+            its.map(|held| held.share.key_node).collect::<Seats>()
+        };
+        self.groups.iter().map(seats).max_by_key(|seats| seats.len()).unwrap_or_default()
+    }
+
+    pub fn absorb(
+        &mut self,
+        answers: Vec<AnswerGroup>,
+        carrier: usize,
+        network: &Network,
+        combiner: &Combiner,
+    ) -> Findings {
+        self.lines += 1;
         let epoch = network.key_nodes.epoch;
         if self.epoch.replace(epoch) != Some(epoch) {
             self.groups.clear();
         }
-        // One reply has at most one answer from each key node, and the first that it names counts.
-        let mut is_named = vec![false; network.key_nodes.len()];
-        for AnswerGroup { ciphertexts, mut shares } in answers.into_iter().take(network.key_nodes.len()) {
-            shares.retain(|answer| {
-                answer.epoch == epoch
-                    && is_named
-                        .get_mut(usize::from(answer.key_node))
-                        .is_some_and(|named| !std::mem::replace(named, true))
-            });
-            let index =
-                self.groups.iter().position(|group| group.ciphertexts == ciphertexts).unwrap_or_else(|| {
-                    self.groups.push(Group { ciphertexts, held: Vec::new() });
-                    self.groups.len() - 1
-                });
-            let held = &mut self.groups[index].held;
-            shares.retain(|answer| held.iter().all(|other| other.answer != *answer));
-            held.extend(shares.into_iter().map(|answer| Held {
-                answer,
-                reply: self.replies,
-                share: None,
-                is_signed: false,
-                is_checked: false,
-            }));
+        let mut judge =
+            Judge { network, is_public: self.is_public, line: self.lines, findings: Findings::default() };
+        // One line has at most one answer from each key node, and the first that it names counts.
+        let mut unnamed = Seats::all(network.key_nodes.len());
+        for mut group in answers.into_iter().take(network.key_nodes.len()) {
+            group.shares.retain(|answer| answer.epoch == epoch && unnamed.remove(answer.key_node));
+            let named: Vec<_> = group.shares.iter().map(|answer| answer.key_node).collect();
+            let opened = self.unseal(group, carrier, combiner);
+            judge.findings.spoiled.extend(named.into_iter().filter(|&seat| !opened.contains(seat)));
         }
         let mut groups = std::mem::take(&mut self.groups);
-        let mut judge = Judge { id: self.id, network, reply: self.replies, findings: Findings::default() };
         let found = groups
             .iter_mut()
             .enumerate()
@@ -127,24 +143,48 @@ impl Collector {
             groups.iter_mut().for_each(|group| judge.convict(group, |_| true));
             judge.findings.verified = Some(verified);
         } else {
-            let contested = contested(&groups);
-            for group in &mut groups {
-                let is_large = group.size_bytes() > self.most_bytes(group.held.len());
-                judge.drop_unsigned(group, |key_node| is_large || contested.contains(&key_node));
-            }
-            (0..network.key_nodes.len()).for_each(|key_node| keep_latest(&mut groups, key_node as u8));
+            (0..network.key_nodes.len()).for_each(|seat| keep_latest(&mut groups, carrier, seat as u8));
             groups.retain(|group| !group.held.is_empty());
             self.groups = groups;
         }
         judge.findings
     }
 
-    /// More than so many honest answers take.
-    fn most_bytes(&self, answers: usize) -> usize {
-        answers * (MAX_BYTES_PER_LIMB * cost_of_reading(&self.handles)) as usize
+    /// Keeps the shares that open, and gives their key nodes.
+    fn unseal(&mut self, answers: AnswerGroup, carrier: usize, combiner: &Combiner) -> Seats {
+        let AnswerGroup { ciphertexts, mut shares } = answers;
+        let most_bytes = (MAX_BYTES_PER_LIMB * cost_of_reading(&self.handles)) as usize;
+        shares.retain(|answer| answer.sealed.len() <= most_bytes);
+        let Some(index) = shares.first().and_then(|_| self.group_of(ciphertexts)) else {
+            return Seats::default();
+        };
+        let Group { subjects, held, .. } = &mut self.groups[index];
+        let channels = self.channels.with(&shares.iter().map(|answer| answer.key.key).collect::<Vec<_>>());
+        let open = |(answer, channel): (SealedShares, Option<_>)| {
+            let share = combiner.unseal(&channel?, &self.id.0, subjects, answer.key_node, &answer.sealed)?;
+            if held.iter().all(|other| (other.carrier, &other.share) != (carrier, &share)) {
+                held.push(Held { share, key: answer.key, carrier, line: self.lines, is_checked: false });
+            }
+            Some(answer.key_node)
+        };
+        shares.into_iter().zip(channels).filter_map(open).collect()
     }
 
-    /// Tries a threshold of the group's answers, and again without the wrong ones, while enough are left.
+    /// `None` if they are no ciphertexts of this read.
+    fn group_of(&mut self, ciphertexts: Vec<Bytes>) -> Option<usize> {
+        if let Some(index) = self.groups.iter().position(|group| group.ciphertexts == ciphertexts) {
+            return Some(index);
+        }
+        let encoded = self.handles.iter().zip(&ciphertexts);
+        let encoded: Vec<_> =
+            encoded.map(|(&handle, bytes)| (handle.0.0, &bytes[..], self.fold.limbs_of(handle))).collect();
+        let subjects: Result<_, _> = Subject::new_all(&encoded).into_iter().collect();
+        let subjects = subjects.ok().filter(|_| ciphertexts.len() == self.handles.len())?;
+        self.groups.push(Group { ciphertexts, subjects, held: Vec::new() });
+        Some(self.groups.len() - 1)
+    }
+
+    /// Tries a threshold of the group's shares, and again without the wrong ones, while enough are left.
     fn open(
         &mut self,
         group: &mut Group,
@@ -152,65 +192,36 @@ impl Collector {
         judge: &mut Judge<'_>,
     ) -> Option<Result<Verified, Error>> {
         let threshold = judge.network.key_nodes.threshold;
-        group.choose(threshold)?;
-        let Some(subjects) = self.subjects(&group.ciphertexts) else {
-            judge.convict(group, |_| true);
-            return None;
-        };
         while group.choose(threshold).is_some() {
-            let chosen = &mut group.held[..threshold];
-            let mut wrong = self.check_doubted(chosen, &subjects, combiner);
+            let mut wrong = self.check_doubted(&mut group.held[..threshold], &group.subjects, combiner);
             if wrong.is_empty() {
-                match self.combine(chosen, &subjects, &group.ciphertexts, combiner) {
+                match self.combine(group, threshold, combiner) {
                     Err(Error::BadShares { key_nodes }) if !key_nodes.is_empty() => wrong = key_nodes,
                     outcome => return Some(outcome),
                 }
-                chosen.iter_mut().for_each(|held| held.is_checked = true);
+                group.held[..threshold].iter_mut().for_each(|held| held.is_checked = true);
                 self.doubted = (0..judge.network.key_nodes.len() as u8).collect();
             }
-            // Only each key node's first answer was tried.
+            // Only each key node's first share was tried.
             judge.convict(group, |node| wrong.extract_if(.., |it| *it == node).count() > 0);
         }
         None
     }
 
-    /// Unseals the shares. Gives the key nodes of those that do not open, or are in doubt and wrong.
+    /// Gives the key nodes of the shares that are in doubt, and wrong.
     fn check_doubted(&self, chosen: &mut [Held], subjects: &[Subject], combiner: &Combiner) -> Vec<u8> {
-        let sealed = chosen.iter().filter(|held| held.share.is_none());
-        let sealed: Vec<_> = sealed.map(|held| (held.answer.key_node, &held.answer.sealed[..])).collect();
-        let mut opened = self.key.open_answers(&self.id.0, &sealed).into_iter();
-        let mut wrong = Vec::new();
-        for Held { answer, share, is_checked, .. } in chosen {
-            let key_node = answer.key_node;
-            *share = share.take().or_else(|| opened.next()?.ok());
-            let is_in_doubt = !*is_checked && self.doubted.contains(&key_node);
+        let is_wrong = |Held { share, is_checked, .. }: &mut Held| {
+            let is_in_doubt = !*is_checked && self.doubted.contains(&share.key_node);
             *is_checked |= is_in_doubt;
-            if share.as_ref().is_none_or(|share| is_in_doubt && !combiner.verify(&self.id.0, subjects, share))
-            {
-                wrong.push(key_node);
-            }
-        }
-        wrong
+            (is_in_doubt && !combiner.verify(&self.id.0, subjects, share)).then_some(share.key_node)
+        };
+        chosen.iter_mut().filter_map(is_wrong).collect()
     }
 
-    fn subjects(&self, ciphertexts: &[Bytes]) -> Option<Vec<Subject>> {
-        let encoded = self.handles.iter().zip(ciphertexts);
-        let encoded: Vec<_> =
-            encoded.map(|(&handle, bytes)| (handle.0.0, &bytes[..], self.fold.limbs_of(handle))).collect();
-        let subjects: Result<_, _> = Subject::new_all(&encoded).into_iter().collect();
-        subjects.ok().filter(|_| ciphertexts.len() == self.handles.len())
-    }
-
-    fn combine(
-        &self,
-        chosen: &[Held],
-        subjects: &[Subject],
-        ciphertexts: &[Bytes],
-        combiner: &Combiner,
-    ) -> Result<Verified, Error> {
-        let shares: Vec<Share> = chosen.iter().filter_map(|held| held.share.clone()).collect();
-        let plaintexts = combiner.combine(&self.id.0, subjects, &shares)?;
-        let plaintexts = (self.handles.iter().zip(ciphertexts).zip(plaintexts))
+    fn combine(&self, group: &Group, threshold: usize, combiner: &Combiner) -> Result<Verified, Error> {
+        let shares: Vec<Share> = group.held[..threshold].iter().map(|held| held.share.clone()).collect();
+        let plaintexts = combiner.combine(&self.id.0, &group.subjects, &shares)?;
+        let plaintexts = (self.handles.iter().zip(&group.ciphertexts).zip(plaintexts))
             .map(|((&handle, ciphertext), plaintext)| (handle, Digest::of(ciphertext), plaintext));
         Ok(Verified { plaintexts: plaintexts.collect(), fold: self.fold, shares })
     }
@@ -236,17 +247,11 @@ impl Verified {
 }
 
 impl Group {
-    fn size_bytes(&self) -> usize {
-        let answers = self.held.iter().flat_map(|held| [&held.answer.sealed, &held.answer.path]);
-        answers.chain(&self.ciphertexts).map(|bytes| bytes.len()).sum()
-    }
-
     /// Moves the first answers of `threshold` different key nodes to the front, if there are so many.
     fn choose(&mut self, threshold: usize) -> Option<()> {
         for at in 0..threshold {
             let (chosen, rest) = self.held.split_at_mut_checked(at)?;
-            let is_new =
-                |held: &Held| chosen.iter().all(|other| other.answer.key_node != held.answer.key_node);
+            let is_new = |held: &Held| chosen.iter().all(|other| other.share.key_node != held.share.key_node);
             let next = rest.iter().position(is_new)?;
             rest[..=next].rotate_right(1);
         }
@@ -254,70 +259,35 @@ impl Group {
     }
 }
 
-/// The key nodes in whose name there are several answers.
-fn contested(groups: &[Group]) -> Vec<u8> {
-    let mut named: Vec<u8> = groups.iter().flat_map(|it| &it.held).map(|it| it.answer.key_node).collect();
-    named.sort_unstable();
-    named.chunk_by(u8::eq).filter(|same| same.len() > 1).map(|same| same[0]).collect()
-}
-
-fn keep_latest(groups: &mut [Group], key_node: u8) {
-    let its = groups.iter().flat_map(|group| &group.held).filter(|held| held.answer.key_node == key_node);
-    let mut replies: Vec<u64> = its.map(|held| held.reply).collect();
-    replies.sort_unstable();
-    let Some(&oldest_kept) = replies.iter().nth_back(ANSWERS_PER_KEY_NODE - 1) else { return };
+fn keep_latest(groups: &mut [Group], carrier: usize, key_node: u8) {
+    let is_its = |held: &Held| (held.carrier, held.share.key_node) == (carrier, key_node);
+    let its = groups.iter().flat_map(|group| &group.held).filter(|held| is_its(held));
+    let mut lines: Vec<u64> = its.map(|held| held.line).collect();
+    lines.sort_unstable();
+    let Some(&oldest_kept) = lines.iter().nth_back(ANSWERS_PER_KEY_NODE - 1) else { return };
     for group in groups {
-        group.held.retain(|held| held.answer.key_node != key_node || held.reply >= oldest_kept);
+        group.held.retain(|held| !is_its(held) || held.line >= oldest_kept);
     }
 }
 
 struct Judge<'a> {
-    id: RequestId,
     network: &'a Network,
-    /// The number of the reply that is being judged.
-    reply: u64,
+    is_public: bool,
+    /// The number of the line that is being judged.
+    line: u64,
     findings: Findings,
 }
 
 impl Judge<'_> {
-    /// Removes the answers that are wrong, and blames each on its key node or its carrier.
+    /// Removes the shares that are wrong, and blames each on its key node or its carrier.
     fn convict(&mut self, group: &mut Group, mut is_wrong: impl FnMut(u8) -> bool) {
-        for held in group.held.extract_if(.., |held| is_wrong(held.answer.key_node)) {
-            match self.signed(&group.ciphertexts, &held.answer) {
-                Some(evidence) => self.findings.lies.push((held.answer.key_node, evidence)),
-                None => self.note_spoiled(&held),
+        for Held { share, key, line, .. } in group.held.extract_if(.., |held| is_wrong(held.share.key_node)) {
+            if !self.is_public && key.is_of(self.network, share.key_node) {
+                self.findings.lies.push(share);
+            } else if line == self.line {
+                // An earlier line may have been another gateway's.
+                self.findings.spoiled.push(share.key_node);
             }
         }
-    }
-
-    /// Whoever carries answers can make up any number, so those in doubt are kept only if their key node signed them.
-    /// The others are not checked, or a slow network, whose answers come in parts, would cost its readers more.
-    fn drop_unsigned(&mut self, group: &mut Group, is_in_doubt: impl Fn(u8) -> bool) {
-        let unsigned = group.held.extract_if(.., |held| {
-            if held.is_signed || !is_in_doubt(held.answer.key_node) {
-                return false;
-            }
-            held.is_signed = self.signed(&group.ciphertexts, &held.answer).is_some();
-            !held.is_signed
-        });
-        unsigned.collect::<Vec<_>>().iter().for_each(|held| self.note_spoiled(held));
-    }
-
-    /// An earlier reply may have been another gateway's.
-    fn note_spoiled(&mut self, held: &Held) {
-        self.findings.spoiled.extend((held.reply == self.reply).then_some(held.answer.key_node));
-    }
-
-    fn signed(&self, ciphertexts: &[Bytes], shares: &SealedShares) -> Option<Answer> {
-        let answer = Answer {
-            omitted: Vec::new(),
-            path: shares.path.0.clone(),
-            epoch: shares.epoch,
-            block: shares.block,
-            ciphertexts: ciphertexts.iter().map(|bytes| bytes.0.clone()).collect(),
-            sealed: shares.sealed.0.clone(),
-            signature: shares.signature,
-        };
-        (answer.signer(self.network, self.id) == Some(shares.key_node.into())).then_some(answer)
     }
 }

@@ -1,22 +1,28 @@
 //! Decryption for one reader.
 
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use futures::future::{BoxFuture, FutureExt};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use veilpay_chain::Tag;
-use veilpay_cipher::{MAX_BOUND, SealingKey};
-use veilpay_protocol::{Fold, Handle, Identity, Request, RequestId, SignedRequest, Via, needed_grants};
+use veilpay_cipher::{MAX_BOUND, SessionKey};
+use veilpay_protocol::gateway::DecryptCall;
+use veilpay_protocol::{
+    Address, Fold, Handle, Identity, Read, Request, RequestId, SignedRequest, Via, needed_grants,
+};
 
-use crate::session::{DecryptSession, Finality, Progress, Query};
+use crate::permits::ReadSession;
+use crate::query::{Query, Way};
+use crate::race::{Finality, Progress, Race};
+use crate::refusal::Refusal;
 use crate::{Client, Error, Opened, Waiting};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
-/// How long a signed request may still be put into a block, or answered directly.
-const VALIDITY: Duration = Duration::from_secs(3600);
+/// How long a signed request may still be put into a block.
+const VALIDITY_S: u64 = 3600;
 /// Before a denied request is sent again as it was, because the search for its lists failed or found nothing new.
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// For each block that has yet to become final.
@@ -25,51 +31,57 @@ const FINALITY_POLL: Duration = Duration::from_millis(250);
 /// Verified plaintext.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Decrypted {
-    /// Of the request that was answered.
+    /// Of the read that was answered.
     pub id: RequestId,
     /// One for each handle, in the order asked.
     pub values: Vec<Opened>,
 }
 
-/// A request that has not been sent yet. Await it.
+/// A read that has not been sent yet. Await it.
 ///
-/// Its lists, way and fold are signed, so set them before asking for its [`id`](Self::id).
+/// Set its lists, way and fold before asking for its [`id`](Self::id).
 #[must_use = "nothing is sent until this is awaited"]
 pub struct Decrypt {
     pub(crate) client: Client,
     pub(crate) timeout: Duration,
     reader: Identity,
-    request: Request,
-    /// Signed when first needed, so that setting the options costs no signatures.
-    query: OnceLock<Query>,
+    read: Read,
+    /// Made when first needed, so that setting the options costs no signatures.
+    direct: OnceLock<Query>,
+    on_ledger: OnceLock<Query>,
+    is_for_ledger: bool,
     /// Whether the caller has named the lists, so that none are looked for after a denial.
     knows_grants: bool,
     expected: u64,
-    key: SealingKey,
     on_progress: Option<Progress>,
     finality: Option<Finality>,
 }
 
 impl Client {
-    /// Asks for 1 to 32 handles under one signature, with a fresh one-time key.
+    /// Asks for 1 to 32 handles. Many reads of one reader that are awaited together travel in few calls.
     ///
-    /// Handles that the reader was granted for ever open as soon as the grant is final. For any others, the request
-    /// is put on the ledger and waits for its own block.
+    /// Handles that the reader was granted for ever open as soon as the grant is final, under a permit that it signs
+    /// about once an hour. For any others it signs a request, which is put on the ledger and waits for its own block.
     pub fn decrypt(&self, reader: &Identity, handles: &[Handle]) -> Decrypt {
-        let key = SealingKey::generate(&mut rand::thread_rng());
-        let expiry = unix_now() + VALIDITY.as_secs();
         Decrypt {
             client: self.clone(),
             timeout: DEFAULT_TIMEOUT,
             reader: reader.clone(),
-            request: Request::new(reader.address(), handles.to_vec(), key.public_key().into(), expiry),
-            query: OnceLock::new(),
+            read: Read::new(handles.to_vec()),
+            direct: OnceLock::new(),
+            on_ledger: OnceLock::new(),
+            is_for_ledger: false,
             knows_grants: false,
             expected: MAX_BOUND,
-            key,
             on_progress: None,
             finality: None,
         }
+    }
+
+    /// The permit under which this reader's direct reads are made now.
+    pub fn session_of(&self, reader: &Identity) -> Arc<ReadSession> {
+        let final_time_s = self.rpc().known_final_header().map_or(0, |block| block.timestamp);
+        self.shared.permits.of(reader, self.network(), final_time_s)
     }
 
     /// Ends when `block` is final, or the ledger fails to say. It makes no call if that is known already.
@@ -88,10 +100,11 @@ impl Client {
     /// The [request that everyone makes](Request::public) for these public handles.
     pub(crate) fn decrypt_as_anyone(&self, handles: &[Handle]) -> Decrypt {
         let anyone = Identity::anyone();
-        let (request, key) =
-            (Request::public(handles.to_vec()), SealingKey::from_bytes(&anyone.sealing_secret()));
+        let key = SessionKey::from_bytes(&anyone.sealing_secret());
+        let on_ledger =
+            Query::on_ledger(self.network(), &anyone, Request::public(handles.to_vec()), key).into();
         // The value is no secret, and a contract's check is nearly always zero.
-        Decrypt { request, key, knows_grants: true, expected: 1, ..self.decrypt(&anyone, handles) }
+        Decrypt { on_ledger, knows_grants: true, expected: 1, ..self.decrypt(&anyone, handles) }
     }
 }
 
@@ -105,14 +118,32 @@ impl IntoFuture for Decrypt {
 }
 
 impl Decrypt {
-    /// The id by which gateways, key nodes and the ledger know the request.
+    /// The id by which gateways, key nodes and the ledger know the read. One that turns out to need the ledger, or
+    /// other lists, is made again, perhaps under another id.
     pub fn id(&self) -> RequestId {
         self.query().id
     }
 
-    /// For whoever would rather put the request on the ledger itself. Gateways then find it there.
+    /// The account whose grants count.
+    pub fn reader(&self) -> Address {
+        self.reader.address()
+    }
+
+    /// Makes this a read [by the ledger](Self::via_ledger), for whoever would rather put its request there itself.
+    /// Gateways then find it there.
     pub fn request(&self) -> &SignedRequest {
-        &self.query().signed
+        match &self.ledger_query().way {
+            Way::Ledger(signed) => signed,
+            Way::Direct(_) => unreachable!("it was made for the ledger"),
+        }
+    }
+
+    /// What would be sent first to the gateway in this place of the network file. Panics if there is none.
+    pub fn call(&self, gateway: usize) -> DecryptCall {
+        match &self.query().way {
+            Way::Ledger(signed) => SignedRequest::clone(signed).into(),
+            Way::Direct(session) => session.ask(gateway, vec![self.read.clone()]).into(),
+        }
     }
 
     // Off by default. Gain: a true denial needs no search of the whole ledger. That search took 11 ms for
@@ -121,9 +152,9 @@ impl Decrypt {
     // them all, or that there are none. See journal/bugs/treasury-denied.md.
     /// Names lists that the reader was granted for ever. Those that the request does not need are left out.
     /// Unless this is called, a request that is denied looks for its lists on the ledger, and is made again with
-    /// them, under another id. It is then denied only once the whole ledger has been searched, which may take long.
+    /// them. It is then denied only once the whole ledger has been searched, which may take long.
     pub fn grants(mut self, lists: impl IntoIterator<Item = Vec<Handle>>) -> Self {
-        self.edit().grants = needed_grants(&self.request.handles, lists);
+        self.edit().grants = needed_grants(&self.read.handles, lists);
         self.knows_grants = true;
         self
     }
@@ -134,7 +165,7 @@ impl Decrypt {
     // journal/direct-reads.md.
     /// Has the request put on the ledger, which keeps a record of it, even if it could be answered directly.
     pub fn via_ledger(mut self) -> Self {
-        self.edit().via = Via::Ledger;
+        self.is_for_ledger = true;
         self
     }
 
@@ -178,16 +209,28 @@ impl Decrypt {
         Self { on_progress: Some(Box::new(report)), ..self }
     }
 
-    fn edit(&mut self) -> &mut Request {
-        self.query.take();
-        &mut self.request
+    /// What was signed or named for the read as it stood is made anew.
+    fn edit(&mut self) -> &mut Read {
+        self.direct.take();
+        self.is_for_ledger |= self.on_ledger.take().is_some();
+        &mut self.read
     }
 
     fn query(&self) -> &Query {
-        self.query.get_or_init(|| {
-            let id = self.request.id(self.client.network());
-            let signature = self.reader.sign(id).into();
-            Query { id, signed: SignedRequest { request: self.request.clone(), signature } }
+        if self.is_for_ledger || self.on_ledger.get().is_some() {
+            return self.ledger_query();
+        }
+        self.direct.get_or_init(|| Query::direct(self.client.session_of(&self.reader), self.read.clone()))
+    }
+
+    fn ledger_query(&self) -> &Query {
+        self.on_ledger.get_or_init(|| {
+            let (key, Read { handles, grants, fold }) =
+                (SessionKey::generate(&mut rand::thread_rng()), self.read.clone());
+            let expiry = self.client.shared.permits.now().saturating_add(VALIDITY_S);
+            let request = Request::new(self.reader.address(), handles, key.public_key().into(), expiry);
+            let request = Request { grants, fold, via: Via::Ledger, ..request };
+            Query::on_ledger(self.client.network(), &self.reader, request, key)
         })
     }
 
@@ -196,51 +239,43 @@ impl Decrypt {
         let deadline = deadline_in(self.timeout);
         let on_progress = self.on_progress.take().map(|report| Arc::new(Mutex::new(report)));
         loop {
-            let query = self.query().clone();
-            query.signed.check_sizes()?;
-            let id = query.id;
+            self.read.check_sizes()?;
+            let query = self.query();
             let report =
                 on_progress.clone().map(|report| Box::new(move |waiting| report.lock()(waiting)) as Progress);
             let on_denial = Notify::new();
             let early = self.finality.clone().filter(|finality| finality.peek().is_none());
-            let session = DecryptSession::new(&self.client, query, report, &on_denial, deadline)
-                .awaiting(self.finality.clone());
+            let race = Race::new(&self.client, query, report, &on_denial, self.finality.clone());
             let outcome = tokio::select! {
                 biased;
-                outcome = session.run(self.key.clone(), self.expected) => outcome,
+                outcome = race.run(self.expected, deadline) => outcome?,
                 Some(grants) = self.find_grants_early(&on_denial), if !self.knows_grants => {
                     self.edit().grants = grants;
                     continue;
                 }
             };
             match outcome {
-                Ok(values) => return Ok(Decrypted { id, values }),
+                Ok(values) => return Ok(Decrypted { id: query.id, values }),
                 // An endpoint that lags has yet to get the grant, or is still on a fork without it.
-                Err(Error::Denied) if let Some(finality) = early => {
+                Err(Refusal::Denied) if let Some(finality) = early => {
                     timeout_at(deadline, finality).await.map_err(|_| Waiting::Finality)?;
                 }
-                Err(Error::Denied) if !self.knows_grants => {
+                Err(Refusal::Denied) if !self.knows_grants => {
                     timeout_at(deadline, Box::pin(self.look_for_grants()))
                         .await
                         .map_err(|_| Error::StillSearching)??;
                 }
-                Err(Error::Expired) if unix_now() <= self.request.expiry => {
-                    timeout_at(deadline, Box::pin(self.date_by_the_ledger()))
-                        .await
-                        .map_err(|_| Error::Expired)?;
+                Err(Refusal::Denied) => return Err(Error::Denied),
+                Err(Refusal::NeedsLedger) => self.is_for_ledger = true,
+                // The ledger's time may be the one that is wrong, but it is the one that counts.
+                Err(Refusal::Misdated { ledger_time_s }) => {
+                    if Instant::now() >= deadline {
+                        return Err(Error::Expired);
+                    }
+                    self.client.shared.permits.set_time(ledger_time_s);
+                    self.edit();
                 }
-                Err(error) => return Err(error),
             }
-        }
-    }
-
-    /// The ledger's time is ahead of this machine's. It may be the one that is wrong, and it never goes back.
-    async fn date_by_the_ledger(&mut self) {
-        match self.client.rpc().header(Tag::Latest).await {
-            Ok(head) if head.timestamp > self.request.expiry => {
-                self.edit().expiry = head.timestamp.saturating_add(VALIDITY.as_secs());
-            }
-            Ok(_) | Err(_) => sleep(RETRY_PAUSE).await,
         }
     }
 
@@ -249,8 +284,8 @@ impl Decrypt {
     async fn find_grants_early(&self, on_denial: &Notify) -> Option<Vec<Vec<Handle>>> {
         on_denial.notified().await;
         loop {
-            match Box::pin(self.client.find_grants(&self.query().signed)).await {
-                Ok(found) => return found.filter(|grants| *grants != self.request.grants),
+            match Box::pin(self.client.find_grants(self.reader.address(), &self.read)).await {
+                Ok(found) => return found.filter(|grants| *grants != self.read.grants),
                 Err(_) => sleep(RETRY_PAUSE).await,
             }
         }
@@ -258,17 +293,13 @@ impl Decrypt {
 
     /// The ledger denies the request as it was sent. That ends it, unless all that it lacked were lists.
     async fn look_for_grants(&mut self) -> Result<(), Error> {
-        match self.client.find_grants(&self.query().signed).await {
+        match self.client.find_grants(self.reader.address(), &self.read).await {
             Ok(None) => return Err(Error::Denied),
-            Ok(Some(grants)) if grants != self.request.grants => self.edit().grants = grants,
+            Ok(Some(grants)) if grants != self.read.grants => self.edit().grants = grants,
             Ok(Some(_)) | Err(_) => sleep(RETRY_PAUSE).await,
         }
         Ok(())
     }
-}
-
-fn unix_now() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
 /// A time-out too long for the clock to count is as good as a year.

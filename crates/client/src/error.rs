@@ -10,7 +10,9 @@ pub enum Error {
     /// The ledger itself says so, and not just a gateway.
     #[error("the access list does not let this account read these handles")]
     Denied,
-    #[error("the request expired before it got into a block; check this machine's clock and ask again")]
+    #[error(
+        "the gateways take the permit or the request to have expired; check this machine's clock and ask again"
+    )]
     Expired,
     #[error(transparent)]
     Malformed(#[from] RequestError),

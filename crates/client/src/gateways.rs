@@ -13,8 +13,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 use veilpay_protocol::frames::{Encoding, FrameReader};
 use veilpay_protocol::gateway::{
-    CLAIMS_PATH, ClaimCall, ClaimReply, DECRYPT_PATH, DecryptCall, DecryptLine, DecryptUpdate, Problem,
-    ProblemKind,
+    CLAIMS_PATH, ClaimCall, ClaimReply, DECRYPT_PATH, DecryptCall, DecryptLine, Problem, ProblemKind,
 };
 use veilpay_protocol::{GatewayInfo, wire};
 use veilpay_transport::http;
@@ -23,8 +22,6 @@ use crate::connections::{Connection, Connections};
 
 const BINARY: &str = Encoding::Binary.media_type();
 const MAX_REPLY_BYTES: usize = 4 << 20;
-/// Far more than a request has stages and answers. Each line can cost its reader a verification.
-const MAX_LINES: usize = 64;
 /// How long a gateway first has for a call that it can answer at once.
 pub const FIRST_TURN_TIMEOUT: Duration = Duration::from_secs(4);
 const LONGEST_TURN_TIMEOUT: Duration = Duration::from_secs(16);
@@ -146,12 +143,8 @@ impl Gateways {
         exchange(connection, |client| client.post(format!("{}{CLAIMS_PATH}", gateway.url)).json(claim)).await
     }
 
-    /// It has no time-out. A connection that dies in silence is found by its pings.
-    pub fn decrypt(&self, gateway: usize, call: &DecryptCall) -> Updates {
-        let gateway = &self.gateways[gateway];
-        let connection = gateway.connections.least_busy();
-        let request = Some((format!("{}{DECRYPT_PATH}", gateway.url), wire::encode(call).into()));
-        Updates { request, response: None, frames: FrameReader::default(), lines: 0, connection }
+    pub fn route(&self, gateway: usize) -> Route {
+        Route(self.gateways[gateway].clone())
     }
 
     pub async fn get<T: DeserializeOwned>(
@@ -185,19 +178,30 @@ impl Turns<'_> {
     }
 }
 
+/// The way to one gateway.
+pub(crate) struct Route(Arc<Gateway>);
+
+impl Route {
+    /// It has no time-out. A connection that dies in silence is found by its pings.
+    pub fn decrypt(&self, call: &DecryptCall) -> Reply {
+        let connection = self.0.connections.least_busy();
+        let request = Some((format!("{}{DECRYPT_PATH}", self.0.url), wire::encode(call).into()));
+        Reply { request, response: None, frames: FrameReader::default(), connection }
+    }
+}
+
 /// The lines of a reply to a [`DecryptCall`]. Dropping it hangs up.
-pub(crate) struct Updates {
+pub(crate) struct Reply {
     /// Until it is sent.
     request: Option<(String, Bytes)>,
     response: Option<Response>,
     frames: FrameReader,
-    lines: usize,
     connection: Connection,
 }
 
-impl Updates {
+impl Reply {
     /// `None` at the reply's end.
-    pub async fn next(&mut self) -> Result<Option<DecryptUpdate>, Problem> {
+    pub async fn next(&mut self) -> Result<Option<DecryptLine>, Problem> {
         if let Some((url, call)) = self.request.take() {
             let binary = || HeaderValue::from_static(BINARY);
             let post = |client: &Client| {
@@ -208,17 +212,10 @@ impl Updates {
         let Some(response) = &mut self.response else { return Ok(None) };
         loop {
             if let Some(line) = self.frames.next_line().map_err(unavailable)? {
-                self.lines += 1;
-                return match line {
-                    _ if self.lines > MAX_LINES => Err(unavailable("the reply has too many lines")),
-                    DecryptLine::Update(update) => {
-                        if !update.answers.is_empty() {
-                            self.connection.keep();
-                        }
-                        Ok(Some(update))
-                    }
-                    DecryptLine::Problem(problem) => Err(problem),
-                };
+                if matches!(&line, DecryptLine::Update(update) if !update.answers.is_empty()) {
+                    self.connection.keep();
+                }
+                return Ok(Some(line));
             }
             match response.chunk().await.map_err(|error| unavailable(http::CallError::from(error)))? {
                 Some(chunk) => self.frames.push(&chunk),

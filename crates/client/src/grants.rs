@@ -6,9 +6,9 @@ use std::time::Duration;
 use alloy_sol_types::SolEvent;
 use futures::future::join_all;
 use serde_json::{Value, json};
-use veilpay_chain::{Header, MAX_FORK_BLOCKS, RpcError, Tag, until_found};
+use veilpay_chain::{Header, MAX_FORK_BLOCKS, RpcError, Tables, Tag, until_found};
 use veilpay_protocol::abi::{Decryption, Executor};
-use veilpay_protocol::{Address, Handle, PermanentGrant, SignedRequest, needed_grants};
+use veilpay_protocol::{Address, Handle, PermanentGrant, Read, needed_grants};
 
 use crate::Client;
 
@@ -43,17 +43,22 @@ impl Client {
     /// that computes it, and the operators know that block. That is only a hint: gateways may lie, or not answer.
     pub(crate) async fn find_grants(
         &self,
-        signed: &SignedRequest,
+        reader: Address,
+        read: &Read,
     ) -> Result<Option<Vec<Vec<Handle>>>, RpcError> {
-        let (reader, handles) = (signed.request.reader, &signed.request.handles);
+        let handles = &read.handles;
         let finalized = self.rpc().header(Tag::Finalized).await?.number;
         let head = self.rpc().header(Tag::Latest).await?;
-        let alone = |handle: &Handle| Decryption::Read { handles: vec![handle.0], ..signed.to_read() };
+        let alone = |handle: &Handle| Decryption::Read { handles: vec![handle.0], ..read.to_abi(reader) };
         let call = Decryption::mayReadCall { reads: handles.iter().map(alone).collect() };
-        let answers = self.rpc().call(self.network().contracts.decryption, &call, head.tag()).await?;
+        let newest = self.rpc().newest(&self.network().contracts, head.tag()).await?;
+        let answers = self.rpc().call(newest.decryption, &call, head.tag()).await?;
         let denied = handles.iter().zip(answers).filter(|(_, access)| !access.isAllowed);
         let mut search =
             Search { missing: denied.map(|(&handle, _)| handle).collect(), found: Vec::new(), failure: None };
+
+        let tables = Tables::new(self.rpc().clone(), self.network(), 0).as_of(&head, handles).await?;
+        search.missing.retain(|&handle| !tables.iter().any(|table| table.allows(reader, handle)));
 
         // These are shortcuts, and the search below repeats them.
         let recent = range(head.number.saturating_sub(RECENT_BLOCKS), head.number);
@@ -96,10 +101,8 @@ impl Client {
             searched_from = first;
         }
         // What was found is known to be granted, so it goes first, in case there are too many lists.
-        Ok(Some(needed_grants(
-            handles,
-            search.found.into_iter().chain(signed.request.grants.iter().cloned()),
-        )))
+        let lists = needed_grants(handles, search.found.into_iter().chain(read.grants.iter().cloned()));
+        Ok(Some(tables.iter().flat_map(|table| table.shown_for(reader, handles)).chain(lists).collect()))
     }
 
     /// Without the margin for forks it rules nothing out, but it takes few calls where ranges must be small.
@@ -152,7 +155,7 @@ impl Client {
 
     /// `filter` says which blocks to search.
     async fn granted_in(&self, reader: Address, mut filter: Value) -> Result<Vec<Vec<Handle>>, RpcError> {
-        filter["address"] = json!(self.network().contracts.executor);
+        filter["address"] = json!(Vec::from_iter(self.network().contracts.executors()));
         filter["topics"] = json!([Executor::GrantedForever::SIGNATURE_HASH, reader.into_word()]);
         let logs: Vec<alloy_primitives::LogData> =
             until_found(|| self.rpc().request("eth_getLogs", json!([filter]))).await?;

@@ -100,14 +100,18 @@ impl Hedge {
     /// A call has ended without plaintext. `jitter` is a random number from 0 to 1, so that a crowd which was sent
     /// away together does not come back together.
     pub fn on_end(&mut self, rank: usize, problem: Option<&Problem>, now: Duration, jitter: f64) {
-        let gateway = &mut self.gateways[rank];
         let limit = problem.filter(|problem| problem.error == ProblemKind::RateLimited);
+        self.gateways[rank].waiting = limit.map(|_| Waiting::RateLimit);
+        let full = self.gateways.iter().filter(|it| it.waiting == Some(Waiting::RateLimit)).count();
+        let gateway = &mut self.gateways[rank];
         let asked = Duration::from_millis(limit.and_then(|it| it.retry_after_ms).unwrap_or(0)).min(MAX_PAUSE);
         let pause = (gateway.called + gateway.pause).saturating_sub(now).max(asked).max(FIRST_PAUSE);
+        // Refusing costs a gateway too. So a reader whom all keep away calls one in each longest pause, and not each.
+        let is_crowded = limit.is_some() && asked.max(gateway.pause) == MAX_PAUSE && full >= ENOUGH_GATEWAYS;
+        let pause = if is_crowded { pause * ENOUGH_GATEWAYS as u32 } else { pause };
         let is_first_end = gateway.pause == FIRST_PAUSE;
         gateway.due = Some(now + pause.mul_f64(1.0 + jitter * (GROWTH - 1.0)));
         gateway.pause = gateway.pause.mul_f64(GROWTH).min(MAX_PAUSE);
-        gateway.waiting = limit.map(|_| Waiting::RateLimit);
         if is_first_end {
             self.schedule_rest(now);
         }
@@ -194,6 +198,19 @@ mod tests {
             hedge.on_end(0, Some(&limited(retry_after_ms)), Duration::ZERO, 0.0);
             assert_eq!(hedge.next_call(Duration::ZERO), Some((1, 0)));
             assert_eq!((hedge.next_due(), hedge.waiting()), (Some(due), Waiting::RateLimit));
+        }
+    }
+
+    #[test]
+    fn a_reader_whom_all_three_gateways_keep_away_makes_one_call_in_each_longest_pause() {
+        for retry_after_ms in [3_000, 30_000] {
+            let (mut hedge, mut late_calls) = (Hedge::new(3), 0);
+            while let Some(now) = hedge.next_due().filter(|&due| due < 1_200_000 * MS) {
+                let (rank, _) = hedge.next_call(now).unwrap();
+                hedge.on_end(rank, Some(&limited(retry_after_ms)), now, 0.0);
+                late_calls += u32::from(now >= 300_000 * MS);
+            }
+            assert_eq!(late_calls, 30);
         }
     }
 

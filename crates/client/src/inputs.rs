@@ -4,12 +4,14 @@
 //! the bytes, on where they are used and on the network's key, so a client can reach it without waiting for the
 //! operators and without taking anybody's word.
 
-use alloy_primitives::Log;
-use futures::future::join_all;
+use alloy_primitives::{Address, Bytes, Log};
+use futures::future::{Either, join_all, ready};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
 use veilpay_chain::{RpcError, Tag};
 use veilpay_cipher::{InputContext, PublicKeys};
 use veilpay_protocol::abi::Committees;
-use veilpay_protocol::{Event, Handle, Input, Operation};
+use veilpay_protocol::{BatchInput, Computation, Event, Handle, Input, Operation};
 
 use crate::threads::{Provers, off_thread};
 use crate::{Client, Error};
@@ -32,22 +34,71 @@ impl Client {
         verdicts.iter().position(|accepted| !accepted).map_or(ledger, |index| Err(Error::BadInput { index }))
     }
 
+    /// The same for a table's inputs, of which one bad one makes all zero.
+    pub async fn check_batch(&self, batch: BatchInput) -> Result<(), Error> {
+        let (ledger, is_accepted) = tokio::join!(self.check_key(), self.is_batch_accepted(batch));
+        if is_accepted { ledger } else { Err(Error::BadInput { index: 0 }) }
+    }
+
     /// The verdict on each input among a transaction's logs, in the order in which the contract took them.
     pub async fn judge_inputs(&self, logs: &[Log]) -> Vec<InputVerdict> {
         let mut verdicts = Vec::new();
         for log in logs {
             let event = Event::decode(&self.network().contracts, log.address, log.topics(), &log.data.data);
-            let Ok(Some(Event::Program(program))) = event else { continue };
-            for computation in program.computations {
-                let (handle, Operation::Input(input)) = (computation.result, computation.operation) else {
-                    continue;
+            let Some(program) = event.iter().flatten().find_map(Event::program) else { continue };
+            let mut is_batch_accepted = false;
+            for Computation { result: handle, operation } in program.computations.clone() {
+                let is_accepted = match operation {
+                    Operation::Input(input) => Either::Left(self.is_accepted(*input)),
+                    Operation::BatchedInput(..) => Either::Right(ready(is_batch_accepted)),
+                    Operation::Verdict(batch) => {
+                        is_batch_accepted = self.is_batch_accepted(*batch).await;
+                        continue;
+                    }
+                    _ => continue,
                 };
-                verdicts.push(async move {
-                    InputVerdict { handle, is_rejected: !self.is_accepted(*input).await }
-                });
+                verdicts.push(async move { InputVerdict { handle, is_rejected: !is_accepted.await } });
             }
         }
         join_all(verdicts).await
+    }
+
+    /// Encrypts each value in so many bytes, as the inputs of one table: row by row, and then the footer's. Only
+    /// `sender` can use the result, and only with the contract `app`.
+    pub async fn encrypt_batch(
+        &self,
+        amounts: &[(u64, u8)],
+        app: Address,
+        sender: Address,
+    ) -> Result<Bytes, Error> {
+        self.encrypt_batch_seeded(amounts, app, sender, rand::random()).await
+    }
+
+    /// The same, with all randomness drawn from `seed`, so that whoever has it can make the same bytes again. The seed
+    /// is as secret as the amounts.
+    pub async fn encrypt_batch_seeded(
+        &self,
+        amounts: &[(u64, u8)],
+        app: Address,
+        sender: Address,
+        seed: [u8; 32],
+    ) -> Result<Bytes, Error> {
+        let (shared, amounts, context) =
+            (self.shared.clone(), amounts.to_vec(), self.input_context(app, sender));
+        let prove =
+            move || shared.input_key.encrypt_batch(&amounts, &context, &mut ChaCha20Rng::from_seed(seed));
+        Ok(off_thread(&Provers, prove).await?.into())
+    }
+
+    /// [`encrypt_batch`](Self::encrypt_batch) on the caller's thread. The proof takes a few milliseconds for each input.
+    pub fn encrypt_batch_blocking(
+        &self,
+        amounts: &[(u64, u8)],
+        app: Address,
+        sender: Address,
+    ) -> Result<Bytes, Error> {
+        let context = self.input_context(app, sender);
+        Ok(self.shared.input_key.encrypt_batch(amounts, &context, &mut rand::thread_rng())?.into())
     }
 
     /// Another chain, or a network that is set up anew, may have the same addresses, but never the same key.
@@ -68,10 +119,17 @@ impl Client {
     }
 
     async fn is_accepted(&self, Input { app, sender, limbs, bytes }: Input) -> bool {
-        let (chain_id, executor) = (self.network().chain_id, self.network().contracts.executor);
-        let context =
-            InputContext { chain_id, executor: executor.into(), app: app.into(), sender: sender.into() };
-        let shared = self.shared.clone();
+        let (shared, context) = (self.shared.clone(), self.input_context(app, sender));
         off_thread(&Provers, move || shared.input_key.verify(&bytes, limbs, &context).is_ok()).await
+    }
+
+    async fn is_batch_accepted(&self, BatchInput { app, sender, widths, bytes }: BatchInput) -> bool {
+        let (shared, context) = (self.shared.clone(), self.input_context(app, sender));
+        off_thread(&Provers, move || shared.input_key.verify_batch(&bytes, &widths, &context).is_ok()).await
+    }
+
+    fn input_context(&self, app: Address, sender: Address) -> InputContext {
+        let (chain_id, executor) = (self.network().chain_id, self.network().contracts.executor);
+        InputContext { chain_id, executor: executor.into(), app: app.into(), sender: sender.into() }
     }
 }

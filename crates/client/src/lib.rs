@@ -16,6 +16,8 @@
 #![warn(missing_docs)]
 
 mod app;
+mod asking;
+mod calls;
 mod carries;
 mod client;
 mod collector;
@@ -29,9 +31,12 @@ mod handles;
 mod hedge;
 mod inputs;
 mod origin;
+mod permits;
 mod public;
+mod query;
 mod quota;
-mod session;
+mod race;
+mod refusal;
 mod sitting;
 mod threads;
 
@@ -47,6 +52,7 @@ pub use handles::ProvedCiphertext;
 pub use hedge::Hedge;
 pub use inputs::InputVerdict;
 pub use origin::App;
+pub use permits::ReadSession;
 pub use public::{Attested, DecryptPublic};
 pub use quota::{Bucket, Prices, QUOTAS_PATH, Quota, Quotas, RequestQuotaError, Shortfall, Work};
 pub use threads::{Threads, Verifiers};

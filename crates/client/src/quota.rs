@@ -16,7 +16,7 @@ use serde_json::json;
 use tokio::sync::Semaphore;
 use veilpay_chain::{Rpc, RpcError, Tag, Tx};
 use veilpay_protocol::abi::Registrar;
-use veilpay_protocol::{Address, Network, abi::Executor};
+use veilpay_protocol::{Address, Contracts, Network, abi::Executor};
 
 /// The dearest of the calls here fills a storage slot and emits an event.
 const CALL_GAS: u64 = 100_000;
@@ -84,14 +84,23 @@ pub struct Shortfall {
 #[derive(Clone)]
 pub struct Quotas {
     rpc: Rpc,
-    executor: Address,
+    contracts: Contracts,
     registrar: Option<Address>,
-    /// The contract that forwards the registrar's calls, once it is known to be one.
-    replaceable: Option<Address>,
+    seat: Seat,
     registrar_url: Option<String>,
     http: Arc<OnceLock<reqwest::Client>>,
     open_requests: Arc<Semaphore>,
     timeout: Duration,
+}
+
+/// Where the registrar's transactions go.
+#[derive(Clone, Copy)]
+struct Seat {
+    executor: Address,
+    /// The contract through which the key acts, on a network of `45467612`.
+    forwarder: Option<Address>,
+    /// Whether it is still the first executor's registrar.
+    rules_first: bool,
 }
 
 /// Why the registrar gave no quota.
@@ -109,9 +118,9 @@ impl Quotas {
     pub fn new(rpc: Rpc, network: &Network) -> Self {
         Self {
             rpc,
-            executor: network.contracts.executor,
+            contracts: network.contracts,
             registrar: network.registrar,
-            replaceable: None,
+            seat: Seat { executor: network.contracts.executor, forwarder: None, rules_first: true },
             registrar_url: network.registrar_url.clone(),
             http: Arc::default(),
             open_requests: Arc::new(Semaphore::new(MAX_OPEN_REQUESTS)),
@@ -124,24 +133,33 @@ impl Quotas {
         Self { timeout: timeout.min(self.timeout), ..self }
     }
 
-    /// For the registrar, whose transactions depend on how the network was deployed. Also gives its key at `tag`.
+    /// For the registrar, whose transactions depend on the network's history. Also gives its key at `tag`.
     pub async fn as_registrar(self, tag: Tag) -> Result<(Self, Option<Address>), RpcError> {
-        let Some(named) = self.registrar else { return Ok((self, None)) };
+        let Some(first) = self.registrar else { return Ok((self, None)) };
+        let executor = self.rpc.newest(&self.contracts, tag).await?.executor;
+        let named = self.rpc.call(executor, &Executor::registrarCall {}, tag).await?;
         let call = json!({ "to": named, "data": Bytes::from(Registrar::registrarKeyCall {}.abi_encode()) });
         // A plain key answers with no bytes, and another contract reverts.
         let answer: Bytes = match self.rpc.read_state("eth_call", call, tag).await {
             Err(RpcError::Reverted(_)) => Bytes::new(),
             answer => answer?,
         };
-        Ok(match Registrar::registrarKeyCall::abi_decode_returns(&answer) {
-            Ok(key) => (Self { replaceable: Some(named), ..self }, Some(key)),
-            Err(_) => (self, Some(named)),
-        })
+        let key = Registrar::registrarKeyCall::abi_decode_returns(&answer).ok();
+        let seat = Seat { executor, forwarder: key.map(|_| named), rules_first: named == first };
+        Ok((Self { seat, ..self }, key.or(Some(named))))
     }
 
-    /// The contract through which the key acts, if [`Self::as_registrar`] has found one. Only such a key can be replaced.
-    pub fn registrar_contract(&self) -> Option<Address> {
-        self.replaceable
+    /// Where key nodes name the next key, as [`Self::as_registrar`] has found. `None` until the network has an
+    /// executor that heeds them.
+    pub fn nominations(&self) -> Option<Address> {
+        let is_fixed = self.contracts.second.is_some() && self.seat.executor == self.contracts.executor;
+        self.seat.forwarder.or((!is_fixed).then_some(self.seat.executor))
+    }
+
+    /// On a network with two executors, the same for the apps of the first, if the registrar rules that too.
+    pub fn of_first_executor(&self) -> Option<Self> {
+        let seat = Seat { executor: self.contracts.executor, ..self.seat };
+        (seat.rules_first && seat.executor != self.seat.executor).then(|| Self { seat, ..self.clone() })
     }
 
     /// The quota that pays for `account`: its sponsor's if it is a contract that has one, and else its own.
@@ -150,21 +168,20 @@ impl Quotas {
         if self.registrar.is_none() {
             return Ok(None);
         }
-        let sponsor =
-            self.rpc.call(self.executor, &Executor::sponsorOfCall { app: account }, Tag::Head).await?;
+        let sponsor = self.view(&Executor::sponsorOfCall { app: account }, Tag::Head).await?;
         self.of(sponsor).await.map(Some)
     }
 
     /// The account's own bucket, whoever may be its sponsor.
     pub async fn of(&self, sponsor: Address) -> Result<Quota, RpcError> {
-        let quota = self.rpc.call(self.executor, &Executor::quotaOfCall { sponsor }, Tag::Head).await?;
+        let quota = self.view(&Executor::quotaOfCall { sponsor }, Tag::Head).await?;
         let bucket = Bucket { capacity_ms: quota.capacityMs, refill_ms_per_s: quota.refillMsPerSecond };
         Ok(Quota { sponsor, bucket, available_ms: quota.availableMs })
     }
 
     /// Whether the account has a bucket, and a final block has the same.
     pub async fn is_final(&self, sponsor: Address) -> Result<bool, RpcError> {
-        let quota = self.rpc.call(self.executor, &Executor::quotaOfCall { sponsor }, Tag::Finalized).await?;
+        let quota = self.view(&Executor::quotaOfCall { sponsor }, Tag::Finalized).await?;
         let bucket = Bucket { capacity_ms: quota.capacityMs, refill_ms_per_s: quota.refillMsPerSecond };
         Ok(bucket.capacity_ms != 0 && bucket == self.of(sponsor).await?.bucket)
     }
@@ -183,7 +200,7 @@ impl Quotas {
 
     /// What each kind of operation takes from a quota.
     pub async fn prices(&self) -> Result<Prices, RpcError> {
-        let prices = self.rpc.call(self.executor, &Executor::pricesCall {}, Tag::Head).await?;
+        let prices = self.view(&Executor::pricesCall {}, Tag::Head).await?;
         Ok(Prices { add_ms: prices.addMs, mul_ms: prices.mulMs, input_ms: prices.inputMs })
     }
 
@@ -195,7 +212,7 @@ impl Quotas {
 
     /// Its sender agrees to pay for `app`. That counts while `app` names the sender as its sponsor.
     pub fn sponsor(&self, app: Address) -> Tx {
-        Tx::call(self.executor, &Executor::setSponsorshipCall { app, isAgreed: true }).gas(CALL_GAS)
+        Tx::call(self.contracts.executor, &Executor::setSponsorshipCall { app, isAgreed: true }).gas(CALL_GAS)
     }
 
     /// Like [`Self::set_quota`], but it leaves a quota that the sponsor has when it runs.
@@ -203,7 +220,8 @@ impl Quotas {
         let Bucket { capacity_ms, refill_ms_per_s } = bucket;
         let call =
             Executor::offerQuotaCall { sponsor, capacityMs: capacity_ms, refillMsPerSecond: refill_ms_per_s };
-        self.by_the_registrar(&call)
+        // The second executor starts each sponsor from its quota in the first.
+        self.of_first_executor().as_ref().unwrap_or(self).by_the_registrar(&call)
     }
 
     /// For [the registrar](Self::as_registrar) to send. The bucket starts full.
@@ -220,11 +238,17 @@ impl Quotas {
         self.by_the_registrar(&Executor::setPricesCall { next })
     }
 
+    async fn view<C>(&self, call: &C, tag: Tag) -> Result<C::Return, RpcError>
+    where
+        C: SolCall,
+    {
+        self.rpc.call(self.rpc.newest(&self.contracts, tag).await?.executor, call, tag).await
+    }
+
     fn by_the_registrar(&self, call: &impl SolCall) -> Tx {
-        let forward = Registrar::forwardCall { executor: self.executor, data: call.abi_encode().into() };
-        self.replaceable
-            .map_or(Tx::call(self.executor, call), |contract| Tx::call(contract, &forward))
-            .gas(CALL_GAS)
+        let Seat { executor, forwarder, .. } = self.seat;
+        let forward = Registrar::forwardCall { executor, data: call.abi_encode().into() };
+        forwarder.map_or(Tx::call(executor, call), |contract| Tx::call(contract, &forward)).gas(CALL_GAS)
     }
 }
 

@@ -6,6 +6,10 @@
 //! connections are asleep meanwhile. Nobody is refused, and an address that is alone may use every thread.
 //!
 //! An address may be a whole office, so its connections wait in separate [`Line`]s, by what they have done so far.
+//!
+//! Reading a call costs a good part of answering it, and a TLS handshake more than that. So while the routes have a
+//! backlog, the server **stops reading** its heavy connections, and begins no handshake. Their calls wait in sockets,
+//! at no cost, where a refusal would only bring them back.
 
 use std::{
     future::poll_fn,
@@ -13,7 +17,7 @@ use std::{
     pin::pin,
     sync::{Arc, Weak},
     task::{Context, Poll, Wake, Waker},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use axum::{
@@ -24,12 +28,24 @@ use axum::{
 use futures::{FutureExt, StreamExt, stream};
 use hyper::rt::Executor;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::{
+    io::Interest,
+    net::TcpStream,
+    sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
+    time::{sleep, timeout},
+};
 
 use crate::{KeyedSemaphore, Meter, caller_at};
 
 /// A person's connection makes no more calls than these, and one for each second since it was opened.
 const FIRST_CALLS: u64 = 16;
+/// How often a connection that is not being read looks whether the backlog has gone.
+const RESUME_POLL: Duration = Duration::from_millis(50);
+/// It gets one read after so long all the same, so that none waits for ever.
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+/// The same two for the handshakes that are next in line.
+const HANDSHAKE_POLL: Duration = Duration::from_millis(1);
+const HANDSHAKE_POLLS: usize = 10;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Line {
@@ -37,9 +53,15 @@ enum Line {
     Urgent,
     Light,
     Heavy,
+    Handshakes,
 }
 
-pub struct AddressTurns(KeyedSemaphore<(IpAddr, Line)>);
+pub struct AddressTurns {
+    lines: KeyedSemaphore<(IpAddr, Line)>,
+    /// For all addresses together.
+    handshakes: Semaphore,
+    has_backlog: Box<dyn Fn() -> bool + Send + Sync>,
+}
 
 /// Starts the tasks of one connection's calls, each with a part in the turn in which it was read.
 #[derive(Clone, Default)]
@@ -55,8 +77,38 @@ struct Calls {
 struct Woken(Notify);
 
 impl AddressTurns {
-    pub fn new(turns: usize) -> Self {
-        Self(KeyedSemaphore::new(turns))
+    pub fn new(turns: usize, has_backlog: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        Self {
+            lines: KeyedSemaphore::new(turns),
+            handshakes: Semaphore::new(turns),
+            has_backlog: Box::new(has_backlog),
+        }
+    }
+
+    /// Does the costly first step of `handshake` in a turn. `None` if the caller has gone by then, as those do whom
+    /// another server has answered meanwhile.
+    pub async fn shake_hands<F: Future>(
+        &self,
+        address: IpAddr,
+        stream: TcpStream,
+        handshake: impl FnOnce(TcpStream) -> F,
+    ) -> Option<F::Output> {
+        stream.readable().await.ok()?;
+        let turn = (
+            self.lines.acquire((caller_at(address), Line::Handshakes)).await,
+            self.handshakes.acquire().await,
+        );
+        for _ in (0..HANDSHAKE_POLLS).take_while(|_| (self.has_backlog)()) {
+            sleep(HANDSHAKE_POLL).await;
+        }
+        stream.ready(Interest::READABLE).await.ok().filter(|ready| !ready.is_read_closed())?;
+        let mut handshake = pin!(handshake(stream));
+        if let Poll::Ready(outcome) = futures::poll!(&mut handshake) {
+            return Some(outcome);
+        }
+        tokio::task::yield_now().await;
+        drop(turn);
+        Some(handshake.await)
     }
 
     /// Drives `connection`, whose calls are started by `spawner`.
@@ -69,23 +121,34 @@ impl AddressTurns {
     ) -> F::Output {
         let (opened, mut queues) = (Instant::now(), [const { None }; 3]);
         let (mut connection, woken) = (pin!(connection), Arc::new(Woken::default()));
-        let waker = Waker::from(woken.clone());
+        let (waker, mut last_read) = (Waker::from(woken.clone()), opened);
         loop {
             let line = match spawner.started() {
                 _ if meter.has_priority() => Line::Urgent,
                 calls if calls <= FIRST_CALLS + opened.elapsed().as_secs() => Line::Light,
                 _ => Line::Heavy,
             };
-            let queue = queues[line as usize].get_or_insert_with(|| self.0.of((caller_at(address), line)));
+            let queue =
+                queues[line as usize].get_or_insert_with(|| self.lines.of((caller_at(address), line)));
             let turn = Arc::new(queue.clone().acquire_owned().await.expect("it is never closed"));
             spawner.0.lock().turn = Arc::downgrade(&turn);
-            if let Poll::Ready(outcome) = connection.as_mut().poll(&mut Context::from_waker(&waker)) {
+            let (is_paused, is_due) =
+                (line == Line::Heavy && (self.has_backlog)(), last_read.elapsed() >= LONGEST_PAUSE);
+            last_read = if is_paused && !is_due { last_read } else { Instant::now() };
+            meter.limit_reads(is_paused.then_some(is_due.into()));
+            let polled = connection.as_mut().poll(&mut Context::from_waker(&waker));
+            meter.limit_reads(None);
+            if let Poll::Ready(outcome) = polled {
                 return outcome;
             }
             // Otherwise the address's connections could hand the turn to each other while the runtime hears of no other.
             tokio::task::yield_now().await;
             drop(turn);
-            woken.0.notified().await;
+            if is_paused {
+                _ = timeout(RESUME_POLL, woken.0.notified()).await
+            } else {
+                woken.0.notified().await
+            }
         }
     }
 }

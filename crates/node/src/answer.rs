@@ -33,7 +33,7 @@ impl<S: Clone + Send + Sync + 'static> RouterExt for Router<S> {
         F: Future<Output = Result<C::Reply, Refusal>> + Send + 'static,
     {
         let route = move |body: Bytes| async move {
-            let reply = handler(decode(&body)?).await?;
+            let reply = handler(decode_call(&body)?).await?;
             Ok::<_, Refusal>(wire::encode(&reply))
         };
         self.route(C::PATH, post(route))
@@ -49,9 +49,9 @@ impl<S: Clone + Send + Sync + 'static> RouterExt for Router<S> {
         let route = move |request: Extensions, body: Bytes| async move {
             let (account, size_bytes) = (share.account(Caller::of(&request)), body.len());
             let call = if size_bytes <= SMALL_CALL_BYTES {
-                decode(&body)?
+                decode_call(&body)?
             } else {
-                account.run_moving(move || decode(&body), move |_| size_bytes).await?
+                account.run_moving(move || decode_call(&body), move |_| size_bytes).await?
             };
             Ok::<_, Refusal>(handler(account, call).await?.0)
         };
@@ -59,7 +59,8 @@ impl<S: Clone + Send + Sync + 'static> RouterExt for Router<S> {
     }
 }
 
-fn decode<C: Call>(body: &[u8]) -> Result<C, Refusal> {
+/// Reads a call's body, all of which must be the call.
+pub fn decode_call<C: Call>(body: &[u8]) -> Result<C, Refusal> {
     let problem = match postcard::take_from_bytes(body) {
         Ok((call, [])) => return Ok(call),
         Ok((_, rest)) => format!("{} bytes too many", rest.len()),

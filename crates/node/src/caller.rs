@@ -14,6 +14,7 @@ use axum::{
     middleware::map_request,
 };
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use veilpay_protocol::{Address, Credential, Identity, Network, Seat};
 
 use crate::{Member, Meter, caller_at};
@@ -65,8 +66,8 @@ impl Caller {
 }
 
 /// Reads the credential of each call to `router`, which is served by the node at `callee` in the network file.
-pub fn identify_callers(router: Router, network: Arc<Network>, callee: Address) -> Router {
-    let verifier = Arc::new(Verifier { network, callee, verified: Mutex::default() });
+pub fn identify_callers(router: Router, views: watch::Receiver<Arc<Network>>, callee: Address) -> Router {
+    let verifier = Arc::new(Verifier { views, callee, verified: Mutex::default() });
     router.layer(map_request(move |mut request: Request| {
         let (header, now) = (request.headers().get(AUTHORIZATION), unix_now());
         let credential = header.and_then(|header| header.to_str().ok()?.parse::<Credential>().ok());
@@ -84,20 +85,22 @@ pub fn identify_callers(router: Router, network: Arc<Network>, callee: Address) 
 }
 
 struct Verifier {
-    network: Arc<Network>,
+    views: watch::Receiver<Arc<Network>>,
     callee: Address,
-    /// Each seat's latest credential, which saves checking a signature at every call.
-    verified: Mutex<HashMap<Seat, Credential>>,
+    /// Each seat's latest credential, and the view in which it held. That saves checking a signature at every call.
+    verified: Mutex<HashMap<Seat, (Credential, Arc<Network>)>>,
 }
 
 impl Verifier {
     fn seat(&self, credential: Credential, now: u64) -> Option<Seat> {
         time_left_s(credential.expiry, now)?;
-        let known =
-            self.verified.lock().iter().find(|(_, known)| **known == credential).map(|(&seat, _)| seat);
+        let view = self.views.borrow().clone();
+        let holds =
+            |(known, then): &(Credential, Arc<Network>)| *known == credential && Arc::ptr_eq(then, &view);
+        let known = self.verified.lock().iter().find(|(_, entry)| holds(entry)).map(|(&seat, _)| seat);
         known.or_else(|| {
-            let seat = credential.seat(&self.network, self.callee)?;
-            self.verified.lock().insert(seat, credential);
+            let seat = credential.seat(&view, self.callee)?;
+            self.verified.lock().insert(seat, (credential, view.clone()));
             Some(seat)
         })
     }

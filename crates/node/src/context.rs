@@ -18,8 +18,9 @@ use axum::{
 };
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
-use veilpay_protocol::{Address, Digest, Identity, Network};
+use veilpay_protocol::{Address, Digest, Identity, Network, Seat};
 
 use crate::{
     NodeConfig, Peer, Server, callee::NodeName, cleartext, identify_callers, identity_file, network_file,
@@ -50,7 +51,8 @@ pub struct BadConfig;
 /// One node's surroundings. Clones share readiness and shutdown.
 #[derive(Clone)]
 pub struct Context {
-    /// Its view of who sits, which lasts until the process starts again.
+    /// Its view at the start. Sizes, thresholds and key nodes last until the process starts again, but operators and
+    /// URLs do not: see [`sitting`](Self::sitting).
     pub network: Arc<Network>,
     /// Its own key.
     pub identity: Arc<Identity>,
@@ -67,6 +69,7 @@ struct Shared {
     role: &'static str,
     config_path: PathBuf,
     config: NodeConfig,
+    sitting: watch::Sender<Arc<Network>>,
     is_serving: AtomicBool,
     /// When it last kept up with the ledger, if it follows one.
     progress_at: Mutex<Option<Instant>>,
@@ -86,7 +89,7 @@ impl Context {
         if let Some(ca) = &config.ca {
             tls::trust(ca)?;
         }
-        let network = network_file::read(&config.network)?;
+        let network = Arc::new(network_file::read(&config.network)?);
         cleartext::check_committees(&network)?;
         if let Some(url) = &config.url {
             cleartext::check(
@@ -96,7 +99,7 @@ impl Context {
         }
         let context = Self {
             ledger_url: config.ledger.clone().unwrap_or_else(|| network.ledger.clone()),
-            network: Arc::new(network),
+            network: network.clone(),
             identity: Arc::new(identity_file::read(&config.identity)?),
             data_dir: config.data.clone(),
             shutdown: CancellationToken::new(),
@@ -105,6 +108,7 @@ impl Context {
                 config_path: config_path.into(),
                 _data_lock: lock(&config.data)?,
                 config,
+                sitting: watch::Sender::new(network),
                 is_serving: AtomicBool::new(false),
                 progress_at: Mutex::new(None),
                 lacking: Mutex::new(None),
@@ -138,20 +142,55 @@ impl Context {
             .context(BadConfig)
     }
 
-    /// The operators, by index, to be called in this node's name.
+    /// Who sits now. Every operator's signature is judged by this.
+    pub fn sitting(&self) -> Arc<Network> {
+        self.shared.sitting.borrow().clone()
+    }
+
+    /// The same, for whoever keeps something about each seat.
+    pub fn watch_sitting(&self) -> watch::Receiver<Arc<Network>> {
+        self.shared.sitting.subscribe()
+    }
+
+    /// Calls `reseated` with each operator's seat that changes hands.
+    pub async fn follow_seats(self, mut reseated: impl FnMut(usize)) -> std::convert::Infallible {
+        let (mut views, mut last) = (self.watch_sitting(), self.network.clone());
+        loop {
+            let next = views.borrow_and_update().clone();
+            last.reseated(&next).for_each(&mut reseated);
+            last = next;
+            views.changed().await.expect("the context holds the sender");
+        }
+    }
+
+    /// Has the role start with this view, in place of the file's.
+    pub fn start_with(&mut self, view: Network) {
+        self.network = Arc::new(view);
+        self.shared.sitting.send_replace(self.network.clone());
+    }
+
+    /// Gives a running role a later view.
+    ///
+    /// # Panics
+    /// If it has another number of seats.
+    pub fn revise(&self, view: Network) {
+        let sizes = |view: &Network| (view.operators.len(), view.key_nodes.len());
+        assert_eq!(sizes(&view), sizes(&self.network), "only a new start can change the number of seats");
+        self.shared.sitting.send_replace(Arc::new(view));
+    }
+
+    /// The operators' seats, to be called in this node's name. Each leads to whoever holds it at the time.
     pub fn operators(&self) -> Vec<Peer> {
-        self.introduce(Peer::operators(&self.network), self.network.operators.iter().map(|node| node.address))
+        (0..self.network.operators.len()).map(|at| self.peer_in(Seat::Operator(at))).collect()
     }
 
-    /// The key nodes, by index, to be called in this node's name.
+    /// The same for the key nodes.
     pub fn key_nodes(&self) -> Vec<Peer> {
-        self.introduce(Peer::key_nodes(&self.network), self.network.key_nodes.iter().map(|node| node.address))
+        (0..self.network.key_nodes.len()).map(|at| self.peer_in(Seat::KeyNode(at))).collect()
     }
 
-    fn introduce(&self, peers: Vec<Peer>, addresses: impl Iterator<Item = Address>) -> Vec<Peer> {
-        let introduce =
-            |(peer, address)| Peer::calling_as(peer, self.network.clone(), self.identity.clone(), address);
-        peers.into_iter().zip(addresses).map(introduce).collect()
+    fn peer_in(&self, seat: Seat) -> Peer {
+        Peer::in_seat(self.watch_sitting(), self.identity.clone(), seat)
     }
 
     /// Says whether the node has caught up, and so may answer. At first it has not.
@@ -239,16 +278,20 @@ impl Context {
     pub async fn serve(&self, router: Router) -> Result<()> {
         let server = Server::bind(self.config().listen).await?.with_limits(self.config().limits);
         let address = self.identity.address();
-        let router = identify_callers(self.with_health(router), self.network.clone(), address);
+        let router = identify_callers(self.with_health(router), self.watch_sitting(), address);
         self.serve_on(server, router, Some(address)).await
     }
 
     /// The same for the public, who come in crowds and have no credentials to read. So they take turns by address.
-    pub async fn serve_public(&self, router: Router) -> Result<()> {
+    pub async fn serve_public(
+        &self,
+        router: Router,
+        has_backlog: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Result<()> {
         let mut limits = self.config().limits;
         limits.buffered_bytes.get_or_insert(PUBLIC_BUFFERED_BYTES);
         let server = Server::bind(self.config().listen).await?.with_limits(limits);
-        self.serve_on(server.with_address_turns(), self.with_health(router), None).await
+        self.serve_on(server.with_address_turns(has_backlog), self.with_health(router), None).await
     }
 
     fn with_health(&self, router: Router) -> Router {

@@ -7,16 +7,17 @@ use reqwest::{
     Client, RequestBuilder, header,
     header::{HeaderMap, HeaderValue},
 };
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 use veilpay_protocol::{
-    Address, Identity, Network,
+    Address, Identity, Network, OperatorInfo, Seat,
     wire::{self, Call},
 };
 
 use crate::{
     callee::{NodeName, other_version},
-    caller::Introduction,
-    cleartext, http,
+    http,
+    route::{Route, SeatRoute},
 };
 
 /// The longest honest reply has a proof of up to 1,200 bytes for each handle that a call may name.
@@ -29,12 +30,14 @@ const NEVER: Duration = Duration::from_secs(365 * 24 * 3600);
 /// Another node, which may be down, slow or hostile. Clones share one connection.
 #[derive(Clone, Debug)]
 pub struct Peer {
-    url: Arc<str>,
-    connection: Arc<http::Connection>,
-    introduction: Option<Arc<Introduction>>,
-    /// Who should be at the URL, if the caller cares.
-    name: Option<NodeName>,
+    way: Way,
     max_reply_bytes: usize,
+}
+
+#[derive(Clone, Debug)]
+enum Way {
+    Fixed(Arc<Route>),
+    ToSeat(Arc<SeatRoute>),
 }
 
 /// Why a call to another node gave no reply.
@@ -53,6 +56,8 @@ pub enum PeerError {
     WrongNode(String),
     #[error("it speaks version {0} of the messages between nodes, and this release speaks {ours}", ours = wire::VERSION)]
     OtherVersion(u16),
+    #[error("the seat has another holder or URL now")]
+    Reseated,
     #[error("it does not say which node it is")]
     Unnamed,
     #[error("the reply exceeds {limit_bytes} bytes")]
@@ -74,19 +79,27 @@ impl From<http::CallError> for PeerError {
 impl Peer {
     /// Calls as a stranger. Connects on the first call, and again whenever the connection is lost.
     pub fn new(url: impl AsRef<str>) -> Self {
-        Self {
-            url: url.as_ref().trim_end_matches('/').into(),
-            connection: Arc::default(),
-            introduction: None,
-            name: None,
-            max_reply_bytes: MAX_REPLY_BYTES,
-        }
+        Self::by(Route::new(url.as_ref(), None))
+    }
+
+    fn by(route: Route) -> Self {
+        Self { way: Way::Fixed(Arc::new(route)), max_reply_bytes: MAX_REPLY_BYTES }
+    }
+
+    /// Whoever holds `seat` in the newest view. A call or a stream ends when that changes.
+    pub(crate) fn in_seat(views: watch::Receiver<Arc<Network>>, caller: Arc<Identity>, seat: Seat) -> Self {
+        let way = Way::ToSeat(Arc::new(SeatRoute::new(views, caller, seat)));
+        Self { way, max_reply_bytes: MAX_REPLY_BYTES }
     }
 
     /// A network's operators, by index. A call or a stream that reaches any other node fails.
     pub fn operators(network: &Network) -> Vec<Self> {
-        let name = |address| NodeName::new(network, "operator", Some(address));
-        network.operators.iter().map(|node| Self::named(&node.url, name(node.address))).collect()
+        network.operators.iter().map(|node| Self::operator(network, node)).collect()
+    }
+
+    /// One of them, or a spare.
+    pub fn operator(network: &Network, node: &OperatorInfo) -> Self {
+        Self::named(&node.url, NodeName::new(network, "operator", Some(node.address)))
     }
 
     /// The same for its key nodes.
@@ -102,14 +115,14 @@ impl Peer {
     }
 
     fn named(url: &str, name: NodeName) -> Self {
-        Self { name: Some(name), ..Self::new(url) }
+        Self::by(Route::new(url, Some(name)))
     }
 
     /// Makes every call in the name of `caller`'s seat. `callee` is the peer's address in the network file.
     /// Where anyone on the path could read the credential, it goes on calling as a stranger.
     pub fn calling_as(self, network: Arc<Network>, caller: Arc<Identity>, callee: Address) -> Self {
-        let is_safe = self.url.parse().is_ok_and(|url| cleartext::check(&url, "a credential").is_ok());
-        Self { introduction: is_safe.then(|| Arc::new(Introduction::new(network, caller, callee))), ..self }
+        let route = Route::clone(&self.route()).calling_as(network, caller, callee);
+        Self { way: Way::Fixed(Arc::new(route)), ..self }
     }
 
     /// For a caller that knows how long an honest reply can be.
@@ -118,8 +131,23 @@ impl Peer {
     }
 
     /// Where it is called.
-    pub fn url(&self) -> &str {
-        &self.url
+    pub fn url(&self) -> String {
+        self.route().url.to_string()
+    }
+
+    pub(crate) fn route(&self) -> Arc<Route> {
+        match &self.way {
+            Way::Fixed(route) => route.clone(),
+            Way::ToSeat(seat) => seat.present(),
+        }
+    }
+
+    /// Returns once `route` no longer leads to this peer.
+    pub(crate) async fn left(&self, route: &Arc<Route>) {
+        match &self.way {
+            Way::Fixed(_) => std::future::pending().await,
+            Way::ToSeat(seat) => seat.left(route).await,
+        }
     }
 
     /// Makes a call that ends only with an answer, or with its connection. A quorum may need this very peer, however late.
@@ -150,20 +178,35 @@ impl Peer {
 
     /// Makes one call, whose reply must begin within `timeout`. A long one then has [time for its bytes](http::time_for).
     pub async fn call<C: Call>(&self, call: &C, timeout: Duration) -> Result<C::Reply, PeerError> {
-        let (url, body) = (format!("{}{}", self.url, C::PATH), Bytes::from(wire::encode(call)));
-        let request = |client: &Client| {
-            client.post(&url).header(header::CONTENT_TYPE, "application/octet-stream").body(body.clone())
+        let body = Bytes::from(wire::encode(call));
+        let request = |client: &Client, url: &str| {
+            client.post(url).header(header::CONTENT_TYPE, "application/octet-stream").body(body.clone())
         };
-        Ok(C::decode_reply(&self.exchange(request, timeout).await?.0)?)
+        Ok(C::decode_reply(&self.exchange(C::PATH, request, timeout).await?.0)?)
     }
 
     /// Fetches a plain resource, such as `/v1/status`. Nothing but the name on it shows whose it is, so it needs one.
     pub async fn get(&self, path: &str, timeout: Duration) -> Result<Bytes, PeerError> {
-        let (body, is_named) =
-            self.exchange(|client| client.get(format!("{}{path}", self.url)), timeout).await?;
+        let (body, is_named) = self.exchange(path, |client, url| client.get(url), timeout).await?;
         if is_named { Ok(body) } else { Err(PeerError::Unnamed) }
     }
 
+    async fn exchange(
+        &self,
+        path: &str,
+        request: impl Fn(&Client, &str) -> RequestBuilder,
+        timeout: Duration,
+    ) -> Result<(Bytes, bool), PeerError> {
+        let route = self.route();
+        let url = format!("{}{path}", route.url);
+        tokio::select! {
+            reply = route.exchange(|client| request(client, &url), self.max_reply_bytes, timeout) => reply,
+            () = self.left(&route) => Err(PeerError::Reseated),
+        }
+    }
+}
+
+impl Route {
     /// Fails if a reply is another node's or in another version, and is `false` if it lacks the name. That alone stops no call and no stream,
     /// since a proxy may have dropped it.
     pub(crate) fn check_name(&self, reply: &HeaderMap) -> Result<bool, PeerError> {
@@ -178,6 +221,7 @@ impl Peer {
     async fn exchange(
         &self,
         request: impl Fn(&Client) -> RequestBuilder,
+        max_reply_bytes: usize,
         timeout: Duration,
     ) -> Result<(Bytes, bool), PeerError> {
         let headers: HeaderMap =
@@ -188,7 +232,7 @@ impl Peer {
         );
         let response = timeout_at(deadline, send).await.map_err(|_| PeerError::Timeout)??;
         let (status, is_named) = (response.status(), self.check_name(response.headers())?);
-        let body = http::read_by(response, self.max_reply_bytes, Some(deadline)).await?;
+        let body = http::read_by(response, max_reply_bytes, Some(deadline)).await?;
         if !status.is_success() {
             let reason = String::from_utf8_lossy(&body).chars().take(MAX_REASON_CHARS).collect();
             return Err(PeerError::Refused { status: status.as_u16(), reason });
@@ -205,7 +249,11 @@ mod tests {
     fn a_peer_has_a_credential_only_where_nobody_else_can_read_it() {
         let caller = Arc::new(Identity::generate(&mut rand::thread_rng()));
         let has_one = |url| {
-            Peer::new(url).calling_as(Arc::default(), caller.clone(), Address::ZERO).credential().is_some()
+            Peer::new(url)
+                .calling_as(Arc::default(), caller.clone(), Address::ZERO)
+                .route()
+                .credential()
+                .is_some()
         };
         assert!(has_one("https://example.com") && has_one("http://127.0.0.1:1"));
         assert!(!has_one("http://example.com") && !has_one("example.com"));

@@ -109,9 +109,12 @@ impl Server {
 
     /// Makes addresses take turns at being read, for a server whose routes do their work on the runtime's threads.
     /// Each address may have as many turns at once as there are threads. A caller that has used up a connection's
-    /// streams is told to open another.
-    pub fn with_address_turns(self) -> Self {
-        Self { turns: Some(AddressTurns::new(Handle::current().metrics().num_workers())), ..self }
+    /// streams is told to open another. While it `has_backlog`, the server reads as little as it can.
+    pub fn with_address_turns(self, has_backlog: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        Self {
+            turns: Some(AddressTurns::new(Handle::current().metrics().num_workers(), has_backlog)),
+            ..self
+        }
     }
 
     /// Where it listens.
@@ -207,8 +210,14 @@ impl Service {
             let Some(tls) = &self.tls else {
                 return self.converse(Metered::new(stream, meter.clone(), file), caller, meter).await;
             };
-            match self.shutdown.run_until_cancelled(timeout(self.idle, tls.accept(stream))).await {
-                Some(Ok(Ok(stream))) => {
+            let handshake = async {
+                match &self.turns {
+                    Some(turns) => turns.shake_hands(caller.ip(), stream, |stream| tls.accept(stream)).await,
+                    None => Some(tls.accept(stream).await),
+                }
+            };
+            match self.shutdown.run_until_cancelled(timeout(self.idle, handshake)).await {
+                Some(Ok(Some(Ok(stream)))) => {
                     self.converse(Metered::new(stream, meter.clone(), file), caller, meter).await;
                 }
                 _ => tracing::debug!(%caller, "no TLS handshake"),

@@ -1,6 +1,6 @@
 //! A stream between two nodes, and the subscriber's end of it. The messages are in [`veilpay_protocol::stream`].
 
-use std::{convert::Infallible, future::ready, marker::PhantomData, time::Duration};
+use std::{convert::Infallible, marker::PhantomData, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{Sink, SinkExt, Stream, StreamExt, future::OptionFuture};
@@ -17,7 +17,9 @@ use veilpay_protocol::{
 };
 use veilpay_transport::websocket;
 
-use crate::{Account, Meter, Peer, PeerError, Refusal, meter::READ_BUFFER_BYTES, time_share::CpuBudget};
+use crate::{
+    Account, Meter, Peer, PeerError, Refusal, meter::READ_BUFFER_BYTES, route::Route, time_share::CpuBudget,
+};
 
 /// An end that has had nothing to say for this long sends an empty message.
 pub const HEARTBEAT: Duration = Duration::from_secs(3);
@@ -105,33 +107,35 @@ pub enum StreamEvent<S: Subscription> {
     Closed,
 }
 
-/// The outcome of messages that were handed to another thread.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Deferred {
-    /// The processor time that they took there.
-    pub cost: Duration,
-    /// The time that they earned their sender.
-    pub earned: Duration,
-}
-
 impl Peer {
     /// Opens one stream.
     pub async fn subscribe<S: Subscription>(
         &self,
         class: Class,
     ) -> Result<(Outbox<S>, Inbox<S::Push>), PeerError> {
+        self.subscribe_by(&self.route(), class).await
+    }
+
+    async fn subscribe_by<S: Subscription>(
+        &self,
+        route: &Arc<Route>,
+        class: Class,
+    ) -> Result<(Outbox<S>, Inbox<S::Push>), PeerError> {
         let open = async {
-            let url = format!("{}{}", self.url(), S::path(class)).parse()?;
+            let url = format!("{}{}", route.url, S::path(class)).parse()?;
             let config = WebSocketConfig::default()
                 .read_buffer_size(READ_BUFFER_BYTES)
                 .max_write_buffer_size(MAX_UNSENT_BYTES)
                 .max_message_size(Some(MAX_MESSAGE_BYTES))
                 .max_frame_size(Some(MAX_MESSAGE_BYTES));
-            websocket::connect(&url, self.credential(), config).await
+            websocket::connect(&url, route.credential(), config).await
         };
-        let (socket, reply) =
-            timeout(SILENCE, open).await.map_err(|_| PeerError::Timeout)?.map_err(PeerError::NoStream)?;
-        self.check_name(&reply)?;
+        let opened = tokio::select! {
+            opened = timeout(SILENCE, open) => opened.map_err(|_| PeerError::Timeout)?,
+            () = self.left(route) => return Err(PeerError::Reseated),
+        };
+        let (socket, reply) = opened.map_err(PeerError::NoStream)?;
+        route.check_name(&reply)?;
         Ok(split(
             socket,
             None,
@@ -139,31 +143,25 @@ impl Peer {
         ))
     }
 
-    /// Keeps a stream open, and opens another whenever it ends. What the peer pushes may take `percent` of a core,
+    /// Keeps a stream open, and opens another whenever it ends, or the seat changes hands.
+    /// What the peer pushes may take `percent` of a core,
     /// and as much time more as `on_event` says that it has earned.
     pub async fn stay_subscribed<S: Subscription>(
         &self,
         class: Class,
         percent: u32,
-        on_event: impl FnMut(StreamEvent<S>) -> Duration,
-    ) -> Infallible {
-        self.stay_subscribed_deferring(class, percent, on_event, || ready(Deferred::default())).await
-    }
-
-    /// The same, for an `on_event` that hands its work on. The next message is read only once `room` has returned.
-    pub async fn stay_subscribed_deferring<S: Subscription, F: Future<Output = Deferred>>(
-        &self,
-        class: Class,
-        percent: u32,
         mut on_event: impl FnMut(StreamEvent<S>) -> Duration,
-        mut room: impl FnMut() -> F,
     ) -> Infallible {
         let (mut budget, mut has_warned) = (CpuBudget::new(percent), false);
         loop {
-            match self.subscribe::<S>(class).await {
+            let route = self.route();
+            let mut left = pin!(self.left(&route));
+            match self.subscribe_by::<S>(&route, class).await {
                 Ok((outbox, mut inbox)) => {
                     on_event(StreamEvent::Opened(outbox));
-                    while let Some(bytes) = inbox.messages.recv().await {
+                    while let Some(bytes) =
+                        tokio::select! { it = inbox.messages.recv() => it, () = &mut left => None }
+                    {
                         let take_in = || match bytes.is_empty() {
                             true => Ok(Duration::ZERO),
                             false => wire::decode(&bytes).map(|push| on_event(StreamEvent::Pushed(push))),
@@ -171,11 +169,9 @@ impl Peer {
                         let (outcome, _) = budget.charge(take_in, |_| MESSAGE_OVERHEAD_BYTES + bytes.len());
                         let Ok(earned) = outcome else { break };
                         budget.refund(earned);
-                        budget.settle(room().await);
                         budget.wait().await;
                     }
                     budget.charge(|| on_event(StreamEvent::Closed), |_| 0);
-                    budget.settle(room().await);
                     budget.wait().await;
                 }
                 Err(error @ (PeerError::WrongNode(_) | PeerError::OtherVersion(_))) if !has_warned => {

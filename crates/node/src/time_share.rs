@@ -18,7 +18,7 @@ use veilpay_protocol::{
     wire::{self, Call},
 };
 
-use crate::{Caller, Deferred, KeyedSemaphore, Refusal, Threads};
+use crate::{Caller, KeyedSemaphore, Refusal, Threads};
 
 /// An account saves up its allowance for this long, which lets an honest caller's bursts through.
 const SAVINGS_S: u64 = 20;
@@ -122,15 +122,6 @@ impl Account {
         thread.run(charged).await.map_err(Refusal::unavailable)?
     }
 
-    /// Charges for work that was handed to another thread, as far as it cost more than it earned.
-    pub async fn settle(&self, Deferred { cost, earned }: Deferred) {
-        let cost = cost.saturating_sub(earned);
-        if !cost.is_zero() {
-            self.budget().lock().await.settle(Deferred { cost, earned: Duration::ZERO });
-            self.count(cost);
-        }
-    }
-
     fn budget(&self) -> Arc<Queue<CpuBudget>> {
         let seat = self.caller.seat();
         let new_budget = || Queue::new(CpuBudget::new((self.share.allowance)(seat))).into();
@@ -166,11 +157,6 @@ impl CpuBudget {
 
     pub fn refund(&mut self, time: Duration) {
         self.microseconds.refund(time.as_micros() as u64);
-    }
-
-    pub fn settle(&mut self, Deferred { cost, earned }: Deferred) {
-        self.microseconds.spend(cost.as_micros() as u64);
-        self.refund(earned);
     }
 
     /// Does `work` on this thread, and says what it cost.

@@ -42,6 +42,8 @@ fn identity(number: u8) -> Arc<Identity> {
 fn network() -> Arc<Network> {
     let (address, url) = (|number| identity(number).address(), String::new);
     Arc::new(Network {
+        spares: Vec::new(),
+        revision: Default::default(),
         urls: Default::default(),
         deployed: None,
         chain_id: 1,
@@ -78,7 +80,7 @@ async fn start() -> String {
     let server = Server::bind(([127, 0, 0, 1], 0).into()).await.unwrap();
     let server = server.with_limits(Limits { buffered_bytes: Some(ROOM_BYTES), ..Limits::default() });
     let url = format!("http://{}", server.address());
-    let router = identify_callers(router, network(), identity(1).address());
+    let router = identify_callers(router, tokio::sync::watch::channel(network()).1, identity(1).address());
     tokio::spawn(server.run(router, CancellationToken::new()));
     url
 }

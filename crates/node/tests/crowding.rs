@@ -325,7 +325,7 @@ async fn calls_ahead_of_another(opening: &[u8], calls: &[u8], hosts: [u8; 2], fi
         .route("/urgent", get(urgent))
         .route("/", get(async move || _ = counted.fetch_add(1, Ordering::Relaxed)))
         .route("/ahead", get(async move || seen.load(Ordering::Relaxed).to_string()));
-    let server = Server::bind(([127, 0, 0, 1], 0).into()).await.unwrap().with_address_turns();
+    let server = Server::bind(([127, 0, 0, 1], 0).into()).await.unwrap().with_address_turns(|| false);
     let address = server.address();
     tokio::spawn(server.run(router, CancellationToken::new()));
     let mut hogs = Vec::new();
@@ -446,4 +446,26 @@ async fn a_callers_queue_stands_in_nobody_elses_way() {
     }
     let_go.send(()).unwrap();
     assert_eq!(select_all(strangers).await.0.unwrap().unwrap().status(), 200);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn during_a_backlog_a_heavy_connection_is_read_only_every_few_seconds_and_a_light_one_at_once() {
+    static BACKLOG: AtomicUsize = AtomicUsize::new(0);
+    let server = Server::bind(([127, 0, 0, 1], 0).into())
+        .await
+        .unwrap()
+        .with_address_turns(|| BACKLOG.load(Ordering::SeqCst) > 0);
+    let url = format!("http://{}/", server.address());
+    tokio::spawn(server.run(Router::new().route("/", get(async || "ok")), CancellationToken::new()));
+    let [heavy, light] = [(); 2].map(|()| http::builder().http2_prior_knowledge().build().unwrap());
+    for _ in 0..200 {
+        heavy.get(&url).send().await.unwrap();
+    }
+    BACKLOG.store(1, Ordering::SeqCst);
+    // A read that was under way must have ended.
+    sleep(Duration::from_millis(200)).await;
+    let mut unread = Box::pin(heavy.get(&url).send());
+    assert!(timeout(Duration::from_secs(2), &mut unread).await.is_err(), "it was read at once");
+    assert!(timeout(PATIENCE, light.get(&url).send()).await.unwrap().is_ok());
+    assert!(timeout(PATIENCE, unread).await.unwrap().is_ok());
 }

@@ -34,6 +34,28 @@ sol! {
             uint32 inputMs;
         }
 
+        struct Table {
+            bytes code;
+            uint8 rowSteps;
+            bytes shared;
+            bytes cells;
+            address[] accounts;
+            bytes[] notes;
+            bytes inputs;
+            address sender;
+            uint256 skipped;
+            bytes32 label;
+            uint256 kept;
+            uint256 marked;
+            uint256 rowGrants;
+            address reader;
+            uint256 readerGrants;
+        }
+
+        event TableRan(
+            bytes23 indexed id, address app, address sponsor, uint64 programId, uint64[] buildsOn,
+            Grantor grantor, bytes shapes, Table table
+        );
         event ProgramRan(
             address app, address sponsor, uint64 id, uint64[] buildsOn,
             bytes code, bytes operands, bytes[] inputs, bytes results
@@ -43,6 +65,8 @@ sol! {
         event Revoked(bytes32 handle, address account, address grantor);
         event MadePublic(bytes32 handle);
 
+        function runTable(Table table, bool isSponsored) external returns (bytes23 id, bytes shapes);
+        function tableOf(bytes23 id) external view returns (address app, uint64 blockNumber, uint8 rows);
         function allow(bytes32 handle, address account) external;
         function allowRead(bytes32 handle, address account) external;
         function revoke(bytes32 handle, address account) external;
@@ -58,8 +82,21 @@ sol! {
         function sponsorOf(address app) external view returns (address);
         function quotaOf(address sponsor) external view returns (Quota);
         function prices() external view returns (Prices);
+        function registrar() external view returns (address);
+        function round() external view returns (uint64);
+        function nominate(address key, uint64 seen) external;
     }
 
+    interface Releases {
+        function codeOf(bytes32 name) external view returns (address);
+    }
+
+    interface Succession {
+        function follow(address committees, bytes setup) external;
+        function follows(address committees, address operator) external view returns (bytes32);
+    }
+
+    /// What a network of `45467612` may name as its executor's registrar.
     interface Registrar {
         function registrarKey() external view returns (address);
         function round() external view returns (uint64);
@@ -192,7 +229,32 @@ sol! {
         function formerOperators() external view returns (address[][]);
         function sitting() external view returns (Roster operators, Ceremony keyNodes);
 
+        function revision() external view returns (bytes32);
+        function isBarred(address account) external view returns (bool);
+
         error UnknownSigner(address signer);
+    }
+
+    /// It is called at the address of `Committees`.
+    interface Spares {
+        struct Marks {
+            bytes32 lineup;
+            uint64 absent;
+            uint64 lying;
+            uint64 ready;
+            uint64 expiresAt;
+        }
+
+        struct Lineup {
+            bytes32 id;
+            uint32 swaps;
+            Committees.Roster operators;
+            address[] spares;
+            Marks[] marks;
+        }
+
+        function mark(Marks marks) external;
+        function lineup() external view returns (Lineup);
     }
 
     /// Of the first release. Its founders rebuild their shares from it.
@@ -231,6 +293,11 @@ pub(crate) mod typed {
             bytes32 sessionKey;
             address app;
             uint64 expiresAt;
+            bytes32 gateways;
+        }
+
+        struct AnswerKey {
+            bytes32 key;
         }
 
         struct Plaintext {
@@ -246,17 +313,6 @@ pub(crate) mod typed {
 
         struct Votes {
             bytes32 hash;
-        }
-
-        struct Answer {
-            bytes32 request;
-            uint32 epoch;
-            uint64 block;
-            bytes32 contents;
-        }
-
-        struct Answers {
-            bytes32 root;
         }
 
         struct Credential {

@@ -7,9 +7,10 @@ use alloy_sol_types::SolEvent;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BatchId, Computation, Contracts, Fold, Grantor, Handle, PermanentGrant, Program, ProgramError, RequestId,
-    Tier,
+    BatchId, Computation, Contracts, Fold, Grantor, Handle, PermanentGrant, Program, ProgramError, ProgramId,
+    RequestId, Tier,
     abi::{Checkpoints, Decryption, Executor},
+    table::{RanTable, TableGrants},
 };
 
 /// Names one block of one fork.
@@ -42,10 +43,22 @@ impl Block {
         BlockId { number: self.number, hash: self.hash }
     }
 
-    /// Its programs, in order.
-    pub fn programs(&self) -> impl Iterator<Item = &Program> {
+    /// Its programs and those of its tables, in order.
+    pub fn programs(&self) -> impl Iterator<Item = &Program> + Clone {
+        self.events.iter().filter_map(Event::program)
+    }
+
+    /// The programs that the checkpoint of this tier is over, in its order. Best-effort ones go by their ids.
+    pub fn programs_of(&self, tier: Tier) -> impl Iterator<Item = &Program> {
+        let all = self.programs().filter(move |program| program.tier() == tier);
+        let is_later = |program: &&Program| program.id.is_some_and(ProgramId::is_of_second_executor);
+        all.clone().filter(move |program| !is_later(program)).chain(all.filter(is_later))
+    }
+
+    /// The grants and marks of its tables.
+    pub fn tables(&self) -> impl Iterator<Item = &Arc<TableGrants>> {
         self.events.iter().filter_map(|event| match event {
-            Event::Program(program) => Some(program),
+            Event::Table(table) => Some(&table.grants),
             _ => None,
         })
     }
@@ -57,12 +70,10 @@ impl Block {
 
     /// The operations that the checkpoint of this tier is over.
     pub fn batch(&self, tier: Tier) -> impl Iterator<Item = &Computation> {
-        self.programs()
-            .filter(move |program| program.tier() == tier)
-            .flat_map(|program| &program.computations)
+        self.programs_of(tier).flat_map(|program| &program.computations)
     }
 
-    /// The permanent grants that it makes.
+    /// The lists that it grants for ever. A table's grants are a rule, and no list.
     pub fn permanent_grants(&self) -> impl Iterator<Item = &PermanentGrant> {
         self.events.iter().filter_map(|event| match event {
             Event::GrantedForever(grant) => Some(grant),
@@ -114,6 +125,8 @@ pub struct Requested {
 pub enum Event {
     /// A contract ran operations.
     Program(Program),
+    /// A contract ran one program on many rows.
+    Table(RanTable),
     /// A contract let a reader decrypt some handles for ever.
     GrantedForever(PermanentGrant),
     /// A request was allowed.
@@ -154,11 +167,13 @@ impl Event {
         data: &[u8],
     ) -> Result<Option<Self>, EventError> {
         let log = Log { emitter, topics, data };
-        let event = if let Some(event) = log.parse::<Executor::ProgramRan>(contracts.executor)? {
+        let event = if let Some(event) = log.parse::<Executor::ProgramRan>(contracts.executors())? {
             Self::Program(Program::from_abi(event)?)
-        } else if let Some(event) = log.parse::<Executor::GrantedForever>(contracts.executor)? {
+        } else if let Some(event) = log.parse::<Executor::TableRan>(contracts.executors())? {
+            Self::Table(RanTable::from_abi(&event)?)
+        } else if let Some(event) = log.parse::<Executor::GrantedForever>(contracts.executors())? {
             Self::GrantedForever(event.into())
-        } else if let Some(event) = log.parse::<Decryption::Requested>(contracts.decryption)? {
+        } else if let Some(event) = log.parse::<Decryption::Requested>(contracts.decryptions())? {
             Self::Requested(Requested {
                 id: event.id,
                 reader: event.reader,
@@ -168,9 +183,9 @@ impl Event {
                 grantors: event.grantors.into_iter().map(Grantor::from).collect(),
                 fold: Fold::from_flag(event.isFolded),
             })
-        } else if let Some(event) = log.parse::<Decryption::Denied>(contracts.decryption)? {
+        } else if let Some(event) = log.parse::<Decryption::Denied>(contracts.decryptions())? {
             Self::Denied { id: event.id, reader: event.reader, reason: event.reason }
-        } else if let Some(event) = log.parse::<Checkpoints::Recorded>(contracts.checkpoints)? {
+        } else if let Some(event) = log.parse::<Checkpoints::Recorded>([contracts.checkpoints])? {
             Self::Recorded { batch: BatchId(event.batch), root: event.root }
         } else {
             return Ok(None);
@@ -178,9 +193,31 @@ impl Event {
         Ok(Some(event))
     }
 
-    /// Whether a log with these topics may be a program. Those are most of a block, and only operators need them.
-    pub fn is_program(topics: &[B256]) -> bool {
-        topics.first() == Some(&Executor::ProgramRan::SIGNATURE_HASH)
+    /// The same with no operations, which are most of a block. A table comes with an empty program.
+    pub fn decode_without_programs(
+        contracts: &Contracts,
+        emitter: Address,
+        topics: &[B256],
+        data: &[u8],
+    ) -> Result<Option<Self>, EventError> {
+        if topics.first() == Some(&Executor::ProgramRan::SIGNATURE_HASH) {
+            return Ok(None);
+        }
+        let Some(event) =
+            (Log { emitter, topics, data }).parse::<Executor::TableRan>(contracts.executors())?
+        else {
+            return Self::decode(contracts, emitter, topics, data);
+        };
+        let grants = TableGrants::from_abi(&event)?.into();
+        Ok(Some(Self::Table(RanTable { grants, program: Program::default() })))
+    }
+
+    /// Its operations, if it has any.
+    pub fn program(&self) -> Option<&Program> {
+        match self {
+            Self::Program(program) | Self::Table(RanTable { program, .. }) => Some(program),
+            _ => None,
+        }
     }
 }
 
@@ -192,8 +229,13 @@ struct Log<'a> {
 
 impl Log<'_> {
     /// Any contract can emit a look-alike, so the emitter counts as much as the signature.
-    fn parse<E: SolEvent>(&self, contract: Address) -> Result<Option<E>, EventError> {
-        if self.emitter != contract || self.topics.first() != Some(&E::SIGNATURE_HASH) {
+    fn parse<E: SolEvent>(
+        &self,
+        contracts: impl IntoIterator<Item = Address>,
+    ) -> Result<Option<E>, EventError> {
+        if self.topics.first() != Some(&E::SIGNATURE_HASH)
+            || !contracts.into_iter().any(|it| it == self.emitter)
+        {
             return Ok(None);
         }
         Ok(Some(E::decode_raw_log(self.topics.iter().copied(), self.data)?))

@@ -44,8 +44,9 @@ impl<'de, const MAX: usize, T: Deserialize<'de>> Visitor<'de> for AtMost<MAX, T>
 mod tests {
     use bytes::Bytes;
 
-    use crate::wire::{self, Answer, AskProofs, Call, MAX_ASK};
-    use crate::{MAX_REQUEST_HANDLES, Signature};
+    use crate::MAX_REQUEST_HANDLES;
+    use crate::shares::Values;
+    use crate::wire::{self, AskProofs, Call, MAX_ASK};
 
     #[test]
     fn a_reply_with_more_entries_than_can_be_asked_for_is_refused() {
@@ -54,20 +55,9 @@ mod tests {
     }
 
     #[test]
-    fn an_answer_with_more_ciphertexts_than_a_request_has_handles_is_refused() {
-        let decodes = |count| {
-            let (ciphertexts, signature) = (vec![Bytes::new(); count], Signature([0; 65].into()));
-            let answer = Answer {
-                omitted: Vec::new(),
-                path: Default::default(),
-                epoch: 0,
-                block: 0,
-                ciphertexts,
-                sealed: Bytes::new(),
-                signature,
-            };
-            wire::decode::<Answer>(&wire::encode(&answer)).is_ok()
-        };
+    fn more_ciphertexts_than_a_read_has_handles_are_refused() {
+        let decodes =
+            |count| wire::decode::<Values>(&wire::encode(&Values::listed(vec![Bytes::new(); count]))).is_ok();
         assert!(decodes(MAX_REQUEST_HANDLES) && !decodes(MAX_REQUEST_HANDLES + 1));
     }
 }

@@ -117,7 +117,7 @@ pub(crate) fn root_above(Vote { handle, digest }: Vote, path: &[B256]) -> B256 {
     path.iter().fold(leaf(handle, digest), |below, &sibling| branch(below, sibling))
 }
 
-fn leaf(handle: Handle, digest: Digest) -> B256 {
+pub(crate) fn leaf(handle: Handle, digest: Digest) -> B256 {
     hash(LEAF, handle.0, digest.0)
 }
 

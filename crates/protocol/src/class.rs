@@ -1,4 +1,4 @@
-//! The three classes of reads. Each has its own streams, queues, memory and threads on every node.
+//! The three classes of reads. Each has its own queues, memory and threads on every node.
 
 use std::ops::{Index, IndexMut};
 

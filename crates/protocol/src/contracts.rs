@@ -27,6 +27,20 @@ pub struct Contracts {
     /// Only in a network that was upgraded from the first release.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub founding: Option<Founding>,
+    /// Only in a network that began with an executor that cannot change. It follows from the rest of the file.
+    #[serde(skip)]
+    pub second: Option<Executing>,
+}
+
+/// An executor, and the Decryption contract that asks it.
+///
+/// A network's second pair exists once its code is released, and a quorum of operators follow it. Handles, inputs and
+/// signatures go on naming the first pair, and the second's views answer for both.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[allow(missing_docs, reason = "as in `Contracts`")]
+pub struct Executing {
+    pub executor: Address,
+    pub decryption: Address,
 }
 
 impl Contracts {
@@ -40,10 +54,26 @@ impl Contracts {
         [factory, releases, committees, checkpoints, executor, decryption, app_registry]
             .into_iter()
             .chain(founding)
+            .chain(self.second.into_iter().flat_map(|it| [it.executor, it.decryption]))
+    }
+
+    /// The pair that the network file names.
+    pub fn first(&self) -> Executing {
+        Executing { executor: self.executor, decryption: self.decryption }
+    }
+
+    /// Each one whose events count.
+    pub fn executors(&self) -> impl Iterator<Item = Address> + use<> {
+        std::iter::once(self.executor).chain(self.second.map(|it| it.executor))
+    }
+
+    /// Each one whose requests count.
+    pub fn decryptions(&self) -> impl Iterator<Item = Address> + use<> {
+        std::iter::once(self.decryption).chain(self.second.map(|it| it.decryption))
     }
 }
 
-/// The contracts with which a network of the first release began. Its executor is still the same.
+/// The contracts with which a network of the first release began. Its executor is still the first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Founding {

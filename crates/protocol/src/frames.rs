@@ -3,10 +3,16 @@
 //! Nearly all of a reply is shares and ciphertexts, which JSON doubles. In the binary encoding a call is one postcard
 //! message, and each line of the reply is a frame: a kind, a length in three big-endian bytes, and that many bytes.
 
+use std::collections::BTreeMap;
+
 use alloy_primitives::Bytes as Hex;
 use bytes::{Buf, BytesMut};
+use serde::{Deserialize, Serialize};
 
-use crate::gateway::{DecryptCall, DecryptLine, DecryptUpdate};
+use crate::bounded::at_most;
+use crate::gateway::{AnswerGroup, DecryptCall, DecryptLine, DecryptUpdate, SealedShares, Stage};
+use crate::network::MAX_COMMITTEE;
+use crate::permit::SignedAnswerKey;
 use crate::wire::{self, MAX_BYTES_PER_LIMB};
 use crate::{MAX_LIMBS, MAX_REQUEST_HANDLES};
 
@@ -18,7 +24,7 @@ const BINARY: &str = "application/vnd.veilpay.postcard";
 const MAX_REPEATED_BYTES: usize =
     (MAX_REQUEST_HANDLES + 1) * MAX_LIMBS as usize * MAX_BYTES_PER_LIMB as usize;
 const HEAD_BYTES: usize = 4;
-/// A [`DecryptUpdate`] in postcard. A group without ciphertexts has those of the group before it in the reply.
+/// An [`Update`] in postcard.
 const UPDATE: u8 = 0;
 /// A [`Problem`](crate::gateway::Problem) in JSON, as everywhere else.
 const PROBLEM: u8 = 1;
@@ -61,17 +67,87 @@ impl Encoding {
     }
 }
 
+/// A [`DecryptUpdate`], less what the reply has said before.
+#[derive(Serialize, Deserialize)]
+struct Update {
+    read: u8,
+    stage: Stage,
+    block: Option<u64>,
+    #[serde(deserialize_with = "at_most::<MAX_COMMITTEE, _, _>")]
+    answers: Vec<Group>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Group {
+    /// None, if they are those of the group before it.
+    #[serde(deserialize_with = "at_most::<MAX_REQUEST_HANDLES, _, _>")]
+    ciphertexts: Vec<Hex>,
+    #[serde(deserialize_with = "at_most::<MAX_COMMITTEE, _, _>")]
+    shares: Vec<Share>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Share {
+    key_node: u8,
+    epoch: u32,
+    /// None, if it is that of this seat's share before it.
+    key: Option<SignedAnswerKey>,
+    sealed: Hex,
+}
+
+/// What both ends remember of a reply so far.
+#[derive(Debug, Default)]
+struct Said {
+    ciphertexts: Vec<Hex>,
+    keys: BTreeMap<u8, SignedAnswerKey>,
+}
+
+impl Said {
+    fn shorten(&mut self, AnswerGroup { mut ciphertexts, shares }: AnswerGroup) -> Group {
+        if ciphertexts == self.ciphertexts {
+            ciphertexts.clear();
+        } else {
+            self.ciphertexts.clone_from(&ciphertexts);
+        }
+        let share = |SealedShares { key_node, epoch, key, sealed }| {
+            let is_new = self.keys.insert(key_node, key) != Some(key);
+            Share { key_node, epoch, key: is_new.then_some(key), sealed }
+        };
+        Group { ciphertexts, shares: shares.into_iter().map(share).collect() }
+    }
+
+    fn restore(&mut self, Group { ciphertexts, shares }: Group) -> Option<AnswerGroup> {
+        if !ciphertexts.is_empty() {
+            self.ciphertexts = ciphertexts;
+        } else if self.ciphertexts.iter().map(|bytes| bytes.len()).sum::<usize>() > MAX_REPEATED_BYTES {
+            return None;
+        }
+        let share = |Share { key_node, epoch, key, sealed }| {
+            self.keys.extend(key.map(|key| (key_node, key)));
+            Some(SealedShares { key_node, epoch, key: *self.keys.get(&key_node)?, sealed })
+        };
+        let shares = shares.into_iter().map(share).collect::<Option<_>>()?;
+        Some(AnswerGroup { ciphertexts: self.ciphertexts.clone(), shares })
+    }
+
+    fn read_update(&mut self, body: &[u8]) -> Option<DecryptUpdate> {
+        let Update { read, stage, block, answers } = wire::decode(body).ok()?;
+        let answers = answers.into_iter().map(|group| self.restore(group)).collect::<Option<_>>()?;
+        Some(DecryptUpdate { read, stage, block, answers })
+    }
+}
+
 /// Encodes the lines of one reply.
 #[derive(Debug)]
 pub struct LineWriter {
     encoding: Encoding,
-    ciphertexts: Vec<Hex>,
+    said: Said,
 }
 
 impl LineWriter {
     /// For one reply.
     pub fn new(encoding: Encoding) -> Self {
-        Self { encoding, ciphertexts: Vec::new() }
+        Self { encoding, said: Said::default() }
     }
 
     /// The bytes of the reply's next line.
@@ -86,14 +162,9 @@ impl LineWriter {
                 let text = serde_json::to_vec(&problem).expect("a problem is plain data");
                 [frame_for(PROBLEM, text.len()), text].concat()
             }
-            (Encoding::Binary, DecryptLine::Update(mut update)) => {
-                for group in &mut update.answers {
-                    if group.ciphertexts == self.ciphertexts {
-                        group.ciphertexts.clear();
-                    } else {
-                        self.ciphertexts.clone_from(&group.ciphertexts);
-                    }
-                }
+            (Encoding::Binary, DecryptLine::Update(DecryptUpdate { read, stage, block, answers })) => {
+                let answers = answers.into_iter().map(|group| self.said.shorten(group)).collect();
+                let update = Update { read, stage, block, answers };
                 let size = postcard::serialize_with_flavor(&update, postcard::ser_flavors::Size::default());
                 let frame = size.and_then(|size| postcard::to_io(&update, frame_for(UPDATE, size)));
                 frame.expect("an update is plain data")
@@ -118,7 +189,7 @@ pub struct BadFrame;
 #[derive(Debug, Default)]
 pub struct FrameReader {
     unread: BytesMut,
-    ciphertexts: Vec<Hex>,
+    said: Said,
 }
 
 impl FrameReader {
@@ -133,10 +204,10 @@ impl FrameReader {
             return Ok(None);
         };
         let size = u32::from_be_bytes([0, high, middle, low]) as usize;
-        let mut line = match (kind, rest.get(..size)) {
+        let line = match (kind, rest.get(..size)) {
             _ if size > MAX_FRAME_BYTES => None,
             (UPDATE | PROBLEM, None) => return Ok(None),
-            (UPDATE, Some(body)) => wire::decode(body).ok().map(DecryptLine::Update),
+            (UPDATE, Some(body)) => self.said.read_update(body).map(DecryptLine::Update),
             (PROBLEM, Some(body)) => serde_json::from_slice(body).ok().map(DecryptLine::Problem),
             _ => None,
         }
@@ -145,19 +216,6 @@ impl FrameReader {
         // A call may stay open for minutes, and should hold no buffer meanwhile.
         if self.unread.is_empty() {
             self.unread = BytesMut::new();
-        }
-        if let DecryptLine::Update(DecryptUpdate { answers, .. }) = &mut line {
-            for group in answers {
-                if !group.ciphertexts.is_empty() {
-                    self.ciphertexts.clone_from(&group.ciphertexts);
-                } else if self.ciphertexts.iter().map(|bytes| bytes.len()).sum::<usize>()
-                    <= MAX_REPEATED_BYTES
-                {
-                    group.ciphertexts.clone_from(&self.ciphertexts);
-                } else {
-                    return Err(BadFrame);
-                }
-            }
         }
         Ok(Some(line))
     }

@@ -7,9 +7,10 @@ use alloy_primitives::{Bytes, I256};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::permit::{SignedAnswerKey, SignedPermit, Ticket};
 use crate::{
-    Approval, Digest, Handle, MAX_REQUEST_HANDLES, Request, RequestId, Signature, SignedRequest, Verifier,
-    bounded::at_most, checkpoint::InclusionProof, network::MAX_COMMITTEE, schema,
+    Digest, Handle, MAX_REQUEST_HANDLES, Read, SignedRequest, Verifier, bounded::at_most,
+    checkpoint::InclusionProof, network::MAX_COMMITTEE, schema,
 };
 
 /// Takes a [`DecryptCall`].
@@ -20,30 +21,61 @@ pub const CLAIMS_PATH: &str = "/v1/claims";
 pub const HANDLES_PATH: &str = "/v1/handles";
 /// The head start that each gateway has on the next. So two bad gateways cost twice this.
 pub const HEDGE_STEP_MS: u64 = 300;
+/// The most reads in one call.
+pub const MAX_CALL_READS: usize = 64;
+/// The most handles that a call's reads name, with those of their lists. In JSON that is about 140 KB.
+pub const MAX_CALL_HANDLES: usize = 2048;
 
-/// Opens a request, which stays open until its last caller hangs up.
+/// Asks for shares: for each read, those of a threshold of the key nodes that are not skipped, or of all if they are
+/// fewer. Hanging up cancels it.
 ///
-/// The reply is a stream of `DecryptLine`s. It has no time-out, and ends only with a problem, or when every key node
-/// has answered.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+/// The reply is a stream of `DecryptLine`s. It has no time-out, and ends when each read is `ready` or has a problem.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DecryptCall {
-    pub request: Request,
-    #[schema(value_type = schema::Approval)]
-    pub signature: Approval,
-    /// How many other gateways the caller is waiting for. This one gives each of them a head start, from the
-    /// moment at which an answer could exist.
+    pub ask: Ask,
+    /// The seats of key nodes that the caller has heard already, or knows to lie.
+    #[serde(default, deserialize_with = "at_most::<MAX_COMMITTEE, _, _>")]
+    #[schema(value_type = Vec<u16>, max_items = 64)]
+    pub skip: Vec<u8>,
+    /// How many other gateways the caller is waiting for. A call with any waits behind first calls.
     #[serde(default)]
     #[schema(maximum = 255)]
     pub hedge: u8,
 }
 
-impl From<SignedRequest> for DecryptCall {
-    fn from(SignedRequest { request, signature }: SignedRequest) -> Self {
-        Self { request, signature, hedge: 0 }
+/// The two ways to read. The reader chooses.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Ask {
+    /// For values that permanent grants cover. Any other read is `denied`.
+    Direct(DirectReads),
+    /// One read of any values that the reader may see. The gateway puts the request on the ledger.
+    Ledger(SignedRequest),
+}
+
+/// Reads under one permit. Each is served, or refused, by itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DirectReads {
+    pub permit: SignedPermit,
+    pub ticket: Ticket,
+    #[serde(deserialize_with = "at_most::<MAX_CALL_READS, _, _>")]
+    #[schema(min_items = 1, max_items = 64)]
+    pub reads: Vec<Read>,
+}
+
+impl From<Ask> for DecryptCall {
+    fn from(ask: Ask) -> Self {
+        Self { ask, skip: Vec::new(), hedge: 0 }
     }
 }
 
-/// A problem that comes before any update is the reply's whole body, under its own status.
+impl From<SignedRequest> for DecryptCall {
+    fn from(signed: SignedRequest) -> Self {
+        Ask::Ledger(signed).into()
+    }
+}
+
+/// A problem with the whole call that comes before any line is the reply's whole body, under its own status.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(untagged)]
 pub enum DecryptLine {
@@ -57,7 +89,7 @@ impl From<DecryptUpdate> for DecryptLine {
     }
 }
 
-/// What a request is waiting for. At `ready` that is nothing, unless some of the answers are wrong.
+/// What a read is waiting for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Stage {
@@ -68,20 +100,20 @@ pub enum Stage {
     /// The operators' agreement on a ciphertext.
     Computing,
     TooFewKeyNodes,
-    /// Nothing, unless some of the answers are wrong: a threshold of key nodes have answered.
+    /// Nothing: all the shares that were asked for have come, and this is the read's last line.
     Ready,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DecryptUpdate {
-    #[schema(value_type = schema::Word)]
-    pub id: RequestId,
+    /// The read's place in the call, from 0.
+    #[schema(maximum = 63)]
+    pub read: u8,
     pub stage: Stage,
     /// The block that holds the request or, on the direct way, its newest grant if that is recent.
     #[schema(required)]
     pub block: Option<u64>,
-    /// The answers that no earlier line had. Honest ones all fall into one group. A key node that has restarted may
-    /// answer again.
+    /// The answers that no earlier line had. Honest ones all fall into one group.
     #[serde(deserialize_with = "at_most::<MAX_COMMITTEE, _, _>")]
     pub answers: Vec<AnswerGroup>,
 }
@@ -105,20 +137,11 @@ pub struct SealedShares {
     pub key_node: u8,
     /// Shares of different epochs do not combine.
     pub epoch: u32,
-    /// A final block at which the key node saw that the reader is allowed. Honest answers may differ in it.
-    pub block: u64,
+    /// Gateways do not check it.
+    pub key: SignedAnswerKey,
+    /// Its share, under the secret of `key` and the reader's session key.
     #[schema(value_type = schema::Bytes)]
     pub sealed: Bytes,
-    /// The key node's, on the EIP-712 message `Answer(bytes32 request,uint32 epoch,uint64 block,bytes32 contents)`.
-    /// `contents` is the SHA-256 of the SHA-256 digests of each ciphertext and of `sealed`. Gateways do not check
-    /// it. It is needed only to blame a key node for a wrong share.
-    #[schema(value_type = schema::Signature)]
-    pub signature: Signature,
-    /// Unless it is empty, `signature` is on `Answers(bytes32 root)` instead. It holds the 32-byte siblings from the
-    /// answer's EIP-712 hash up to that root. Each step is the SHA-256 of the byte 1, the smaller hash and the larger.
-    #[serde(default)]
-    #[schema(value_type = schema::Bytes, required)]
-    pub path: Bytes,
 }
 
 /// Asks for the key nodes' signatures on the values of publicly decryptable handles.
@@ -204,12 +227,17 @@ pub struct Problem {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub retry_after_ms: Option<u64>,
+    /// The place in the call of the one read that it ends. Without this, it ends them all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false, maximum = 63)]
+    pub read: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ProblemKind {
     Denied,
+    /// A request has expired, or a permit is not in its last hour.
     Expired,
     Forged,
     Malformed,
@@ -226,7 +254,7 @@ pub enum ProblemKind {
 impl Problem {
     /// One that names no time to stay away.
     pub fn new(error: ProblemKind, message: impl ToString) -> Self {
-        Self { error, message: message.to_string(), retry_after_ms: None }
+        Self { error, message: message.to_string(), retry_after_ms: None, read: None }
     }
 }
 

@@ -34,6 +34,12 @@ impl From<Executor::Grantor> for Grantor {
     }
 }
 
+impl From<Grantor> for Executor::Grantor {
+    fn from(grantor: Grantor) -> Self {
+        Self { account: grantor.account, hasQuota: grantor.has_quota }
+    }
+}
+
 impl From<Executor::GrantedForever> for PermanentGrant {
     fn from(event: Executor::GrantedForever) -> Self {
         let handles = event.handles.into_iter().map(Handle).collect();

@@ -3,7 +3,7 @@
 //! A handle hashes an operation and its operands, and nothing about the block. So a ciphertext is a pure
 //! function of its handle: a reorganization changes which handles exist, never their bytes.
 
-use std::{fmt, str::FromStr};
+use std::{convert::Infallible, fmt, str::FromStr};
 
 use alloy_primitives::{Address, B256, U256, keccak256};
 use alloy_sol_types::SolValue;
@@ -11,22 +11,25 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
+use crate::table::IN_TABLE;
+
 /// The most limbs that a value has.
 pub const MAX_LIMBS: u8 = 8;
 /// No limb's magnitude may exceed this, so that every handle that exists can be decoded.
 pub const MAX_BOUND: u64 = 1 << 42;
 /// The bound of an input, whose limbs are bytes.
 pub const INPUT_BOUND: u64 = 255;
-const HASH_BYTES: usize = 25;
+pub(crate) const HASH_BYTES: usize = 25;
 
 /// The name of an encrypted number: 25 bytes of hash, its number of limbs, and a bound on each limb.
+/// In a [table](crate::table), the last two bytes of the hash give way to a row and a step.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Handle(pub B256);
 
 impl Handle {
     /// The value's width.
     pub fn limbs(self) -> u8 {
-        self.0[HASH_BYTES]
+        self.0[HASH_BYTES] & !IN_TABLE
     }
 
     /// The largest magnitude that any of the value's limbs can have.
@@ -97,7 +100,20 @@ pub struct Input {
     pub bytes: Bytes,
 }
 
-/// One homomorphic operation, on operands of type `T`.
+/// A table's inputs with their one proof, and all that it is checked against.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchInput {
+    /// The contract that took them.
+    pub app: Address,
+    /// Whom they were encrypted for.
+    pub sender: Address,
+    /// The limbs of each.
+    pub widths: Bytes,
+    /// Their ciphertexts, and then the proof.
+    pub bytes: Bytes,
+}
+
+/// One homomorphic operation, on operands of type `T`. Its result is widened with zeros to its handle's limbs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Operation<T = Handle> {
     /// A value that a user encrypted, or zero if its proof fails.
@@ -114,30 +130,61 @@ pub enum Operation<T = Handle> {
     Mul(T, u16),
     /// The same value in one limb.
     Fold(T),
+    /// Zero if the batch's proof holds, and otherwise one.
+    Verdict(Box<BatchInput>),
+    /// This ciphertext out of a batch, or zero unless the batch's verdict is zero.
+    BatchedInput(T, Bytes),
 }
 
 impl<T: Copy> Operation<T> {
     /// Its operands, in order.
     pub fn operands(&self) -> impl Iterator<Item = T> + use<T> {
         match *self {
-            Self::Input(_) | Self::Constant(_) => [None, None],
+            Self::Input(_) | Self::Verdict(_) | Self::Constant(_) => [None, None],
             Self::Add(a, b) | Self::Sub(a, b) => [Some(a), Some(b)],
-            Self::Neg(a) | Self::Mul(a, _) | Self::Fold(a) => [Some(a), None],
+            Self::Neg(a) | Self::Mul(a, _) | Self::Fold(a) | Self::BatchedInput(a, _) => [Some(a), None],
         }
         .into_iter()
         .flatten()
     }
 
+    /// Whether its result is what a user encrypted.
+    pub fn is_input(&self) -> bool {
+        matches!(self, Self::Input(_) | Self::BatchedInput(..))
+    }
+
     /// The same operation on other operands.
     pub fn map<U>(&self, mut f: impl FnMut(T) -> U) -> Operation<U> {
-        match *self {
+        let Ok(mapped) = self.try_map(|operand| Ok::<_, Infallible>(f(operand)));
+        mapped
+    }
+
+    pub(crate) fn try_map<U, E>(&self, mut f: impl FnMut(T) -> Result<U, E>) -> Result<Operation<U>, E> {
+        Ok(match *self {
             Self::Input(ref input) => Operation::Input(input.clone()),
             Self::Constant(value) => Operation::Constant(value),
-            Self::Add(a, b) => Operation::Add(f(a), f(b)),
-            Self::Sub(a, b) => Operation::Sub(f(a), f(b)),
-            Self::Neg(a) => Operation::Neg(f(a)),
-            Self::Mul(a, k) => Operation::Mul(f(a), k),
-            Self::Fold(a) => Operation::Fold(f(a)),
+            Self::Add(a, b) => Operation::Add(f(a)?, f(b)?),
+            Self::Sub(a, b) => Operation::Sub(f(a)?, f(b)?),
+            Self::Neg(a) => Operation::Neg(f(a)?),
+            Self::Mul(a, k) => Operation::Mul(f(a)?, k),
+            Self::Fold(a) => Operation::Fold(f(a)?),
+            Self::Verdict(ref batch) => Operation::Verdict(batch.clone()),
+            Self::BatchedInput(a, ref bytes) => Operation::BatchedInput(f(a)?, bytes.clone()),
+        })
+    }
+
+    /// Its first byte in a program's code. Those that only tables have are in no code.
+    pub(crate) fn code(&self) -> u8 {
+        match self {
+            Self::Input(_) => 0,
+            Self::Constant(_) => 1,
+            Self::Add(..) => 2,
+            Self::Sub(..) => 3,
+            Self::Neg(_) => 4,
+            Self::Mul(..) => 5,
+            Self::Fold(_) => 6,
+            Self::Verdict(_) => 254,
+            Self::BatchedInput(..) => 255,
         }
     }
 }
@@ -150,12 +197,14 @@ pub enum ShapeError {
     Limbs(u16),
     #[error("a limb of the result could exceed 2^42; restart the accumulator")]
     Bound,
+    #[error("only a table has this operation")]
+    OnlyInTables,
 }
 
 impl Operation {
     /// The handle that the executor mints when the contract `app` performs this operation.
     pub fn handle(&self, chain_id: u64, executor: Address, app: Address) -> Result<Handle, ShapeError> {
-        let (limbs, bound) = self.shape();
+        let (limbs, bound) = self.shape().ok_or(ShapeError::OnlyInTables)?;
         let limbs = u8::try_from(limbs)
             .ok()
             .filter(|limbs| (1..=MAX_LIMBS).contains(limbs))
@@ -168,9 +217,9 @@ impl Operation {
         Ok(Handle(word))
     }
 
-    fn shape(&self) -> (u16, u128) {
+    pub(crate) fn shape(&self) -> Option<(u16, u128)> {
         let of = |handle: Handle| (u16::from(handle.limbs()), u128::from(handle.bound()));
-        match *self {
+        Some(match *self {
             Self::Input(ref input) => (input.limbs.into(), INPUT_BOUND.into()),
             Self::Constant(value) => {
                 let largest = value.to_le_bytes().into_iter().max().unwrap_or(0);
@@ -183,24 +232,26 @@ impl Operation {
                 let weight: u128 = (0..a.limbs().min(MAX_LIMBS)).map(|limb| 1 << (8 * limb)).sum();
                 (1, of(a).1 * weight)
             }
-        }
+            Self::Verdict(_) | Self::BatchedInput(..) => return None,
+        })
     }
 
     /// The operation's code and two operand words, as they are hashed.
     pub fn words(&self) -> (u8, B256, B256) {
         let number = |value: u64| B256::from(U256::from(value));
-        match *self {
+        let (lhs, rhs) = match *self {
             Self::Input(ref input) => {
                 let tail = [input.sender.as_slice(), &[input.limbs]].concat();
-                (0, keccak256(&input.bytes), B256::left_padding_from(&tail))
+                (keccak256(&input.bytes), B256::left_padding_from(&tail))
             }
-            Self::Constant(value) => (1, number(value), B256::ZERO),
-            Self::Add(a, b) => (2, a.0, b.0),
-            Self::Sub(a, b) => (3, a.0, b.0),
-            Self::Neg(a) => (4, a.0, B256::ZERO),
-            Self::Mul(a, k) => (5, a.0, number(k.into())),
-            Self::Fold(a) => (6, a.0, B256::ZERO),
-        }
+            Self::Constant(value) => (number(value), B256::ZERO),
+            Self::Add(a, b) | Self::Sub(a, b) => (a.0, b.0),
+            Self::Neg(a) | Self::Fold(a) => (a.0, B256::ZERO),
+            Self::Mul(a, k) => (a.0, number(k.into())),
+            Self::Verdict(ref batch) => (keccak256(&batch.bytes), batch.sender.into_word()),
+            Self::BatchedInput(verdict, ref bytes) => (verdict.0, keccak256(bytes)),
+        };
+        (self.code(), lhs, rhs)
     }
 
     /// The inverse of [`Self::words`] for everything but inputs, whose bytes the words only hash.

@@ -28,8 +28,11 @@ pub mod permit;
 mod platform;
 mod program;
 mod program_code;
+mod read;
 mod request;
 pub mod schema;
+#[allow(missing_docs, reason = "a message is described as a whole")]
+pub mod shares;
 #[allow(missing_docs, reason = "a message is described as a whole")]
 pub mod stream;
 pub mod table;
@@ -43,19 +46,24 @@ pub use block::{Block, BlockId, ChainUpdate, Event, EventError, Requested};
 pub use checkpoint::BatchId;
 pub use class::{Class, PerClass};
 pub use committee::Committee;
-pub use contracts::{Contracts, Founding, Verifier};
+pub use contracts::{Contracts, Executing, Founding, Verifier};
 pub use credential::{Credential, CredentialError, Seat};
 pub use fold::Fold;
 pub use grant::{Grantor, MAX_GRANTS, PermanentGrant, needed_grants};
-pub use handle::{Digest, Handle, INPUT_BOUND, Input, MAX_BOUND, MAX_LIMBS, Operation, ShapeError};
+pub use handle::{
+    BatchInput, Digest, Handle, INPUT_BOUND, Input, MAX_BOUND, MAX_LIMBS, Operation, ShapeError,
+};
 pub use handover::{reseatWithLostCodeCall, voucher_hash};
 pub use identity::{Identity, IdentityError, Signature};
-pub use network::{GatewayInfo, KeyNodeInfo, MAX_KEY_NODES, Network, NetworkError, OperatorInfo};
-pub use platform::{Creation, Platform, code_name, immutables_in};
+pub use network::{
+    GatewayInfo, KeyNodeInfo, MAX_KEY_NODES, MAX_SPARES, Network, NetworkError, OperatorInfo, most_spares,
+};
+pub use platform::{Creation, Platform, Released, code_name, immutables_in};
 pub use program::{Computation, Program, ProgramId, Tier};
 pub use program_code::ProgramError;
+pub use read::Read;
 pub use request::{
     ANYONE, MAX_REQUEST_HANDLES, Request, RequestError, RequestId, SignedRequest, Via, cost_of_reading,
     plaintext_hash,
 };
-pub use vote::{SignedVotes, Vote};
+pub use vote::{SignedVotes, Vote, VoteProof, list_name};

@@ -15,6 +15,8 @@ use crate::{Committee, Contracts, Platform, Verifier, contracts::wrap_founding_c
 pub(crate) const MAX_COMMITTEE: usize = 64;
 /// A dealing to more would not fit Ethereum's cap on a transaction's gas. The first release allowed 64.
 pub const MAX_KEY_NODES: usize = 32;
+/// With six bad seats of 20 and six bad spares, the bad are still short of a quorum.
+pub const MAX_SPARES: usize = 6;
 
 /// What the network file says, or a later view of who sits.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +46,10 @@ pub struct Network {
     pub contracts: Contracts,
     /// The operators that sit, and their quorum.
     pub operators: Committee<OperatorInfo>,
+    /// Those who get the seats of absent or lying operators, in this order. The file lists none.
+    pub spares: Vec<OperatorInfo>,
+    /// The ledger gives another after each change within an epoch: a swap, other spares, or a member's new URL.
+    pub revision: B256,
     /// The key nodes that sit, and their threshold.
     pub key_nodes: Committee<KeyNodeInfo>,
     /// Any of them will do for a read.
@@ -99,6 +105,8 @@ impl From<NetworkFile> for Network {
             token: file.token,
             contracts,
             operators,
+            spares: Vec::new(),
+            revision: B256::ZERO,
             key_nodes,
             gateways,
             urls: file.urls,
@@ -192,12 +200,13 @@ impl Network {
 
     /// Also takes a file of the first release. That network [needs an upgrade](Self::needs_upgrade) before any use.
     pub fn from_toml_of_any_release(text: &str) -> Result<Self, NetworkError> {
-        let network: Self = match wrap_founding_contracts(toml::from_str(text)?) {
+        let mut network: Self = match wrap_founding_contracts(toml::from_str(text)?) {
             Some(file) => file.try_into()?,
             None => toml::from_str(text)?,
         };
         network.validate()?;
-        Platform::check(&network)?;
+        let second = Platform::check(&network)?.contracts.second;
+        network.contracts.second = second.filter(|_| !network.needs_upgrade());
         Ok(network)
     }
 
@@ -216,6 +225,7 @@ impl Network {
         &self,
         operators: &Roster,
         key_nodes: &Ceremony,
+        spares: &[Address],
         registered: &BTreeMap<Address, String>,
     ) -> Self {
         let file = self.as_deployed();
@@ -225,17 +235,15 @@ impl Network {
             let known = file.urls.get(&address).or(registered.get(&address));
             known.or_else(of_operator).or_else(of_key_node).cloned().unwrap_or_default()
         };
+        let operator = |&address| OperatorInfo { address, url: url(address) };
         let seats = key_nodes.roster.members.iter().zip(&key_nodes.dealingKeys);
         Self {
             operators: Committee {
                 epoch: operators.epoch,
-                members: operators
-                    .members
-                    .iter()
-                    .map(|&address| OperatorInfo { address, url: url(address) })
-                    .collect(),
+                members: operators.members.iter().map(operator).collect(),
                 threshold: operators.threshold.into(),
             },
+            spares: spares.iter().map(operator).collect(),
             key_nodes: Committee {
                 epoch: key_nodes.roster.epoch,
                 members: seats
@@ -246,6 +254,22 @@ impl Network {
             deployed: Some(Arc::new(file.clone())),
             ..file.clone()
         }
+    }
+
+    /// The operators' seats that another holds in `next`.
+    pub fn reseated<'a>(&'a self, next: &'a Self) -> impl Iterator<Item = usize> + 'a {
+        let holders = self.operators.iter().zip(&next.operators).enumerate();
+        holders.filter(|(_, (old, new))| old.address != new.address).map(|(seat, _)| seat)
+    }
+
+    /// How many spares it may have.
+    pub fn most_spares(&self) -> usize {
+        most_spares(self.operators.len(), self.operators.threshold)
+    }
+
+    /// Whether this operator waits as a spare.
+    pub fn is_spare(&self, address: Address) -> bool {
+        self.spares.iter().any(|spare| spare.address == address)
     }
 
     /// Those whose signatures on a public value this contract takes.
@@ -311,6 +335,11 @@ impl Network {
     pub(crate) fn signing_hash_of(&self, contract: Address, struct_hash: B256) -> B256 {
         signing_hash(self.chain_id, contract, struct_hash)
     }
+}
+
+/// How many spares a committee may have. Bad seats and bad spares together must stay short of a quorum.
+pub fn most_spares(seats: usize, quorum: usize) -> usize {
+    MAX_SPARES.min((2 * quorum).saturating_sub(seats + 1))
 }
 
 pub(crate) fn signing_hash(chain_id: u64, contract: Address, struct_hash: B256) -> B256 {

@@ -8,7 +8,7 @@ use alloy_primitives::{Address, B256, Bytes, U256, hex, keccak256};
 use alloy_sol_types::SolValue;
 
 use crate::abi::Committees::Founders;
-use crate::{Contracts, Founding, Network, NetworkError};
+use crate::{Contracts, Executing, Founding, Network, NetworkError};
 
 /// The contracts of a network whose deployer was honest.
 pub struct Platform {
@@ -75,7 +75,7 @@ struct Factory<'a> {
 
 /// Gives the contract's address. Each of its immutables is listed with its value.
 macro_rules! create {
-    ($factory:ident, $name:literal = $artifact:literal($($argument:expr),*) $(, $immutable:ident: $value:expr)*) => {{
+    ($factory:ident, $name:tt = $artifact:literal($($argument:expr),*) $(, $immutable:ident: $value:expr)*) => {{
         let code = include_str!(concat!("../../../contracts/", $artifact, ".bin"));
         let code = hex::decode(code).expect("the artifact is hex");
         let (factory, arguments) = ($factory.address, ($($argument,)*).abi_encode_params());
@@ -87,48 +87,79 @@ macro_rules! create {
     }};
 }
 
-/// Gives the addresses of one release's code, in the order of `PROXIED`. A firm's modules (`Firm.sol`) are listed from
-/// the last to the first, which leads to the others.
-macro_rules! code_of {
-    ($committees:literal, $checkpoints:literal, $token:literal, [$($module:literal),*]) => {
+/// Gives the address of code that is too large for one contract. Its modules (`Module.sol`) are listed from the last
+/// to the first, which leads to the others.
+macro_rules! create_modules {
+    ($factory:ident, $name:literal = [$($module:literal),*]) => {{
+        let (mut next, mut hash) = (Address::ZERO, B256::ZERO);
+        $(
+            if let Some(later) = $factory.creations.last().filter(|later| later.address == next) {
+                hash = keccak256(later.init_code());
+            }
+            next = create!($factory, $name = $module(hash), _next: next);
+        )*
+        next
+    }};
+}
+
+/// Creates one release's code, and gives each name in `Releases` with its address.
+type Code = fn(Factory) -> Vec<(&'static str, Address)>;
+
+/// One name of a release.
+pub struct Released {
+    /// As [`code_name`] takes it.
+    pub name: &'static str,
+    /// Its code. The last leads to the others, if there are any.
+    pub modules: Vec<Creation>,
+}
+
+fn present_code(by: Factory) -> Vec<(&'static str, Address)> {
+    vec![
+        ("committees", create!(by, "committees' code" = "artifacts/Committees"())),
+        ("checkpoints", create!(by, "checkpoints' code" = "artifacts/Checkpoints"())),
+        ("token", create!(by, "token's code" = "artifacts/Token"())),
+        (
+            "payroll",
+            create_modules!(
+                by,
+                "payroll's code" = [
+                    "artifacts/FirmKeys",
+                    "artifacts/FirmCorrections",
+                    "artifacts/FirmRecords",
+                    "artifacts/FirmViews",
+                    "artifacts/FirmStaff",
+                    "artifacts/FirmReaders",
+                    "artifacts/FirmMoney",
+                    "artifacts/FirmPayments",
+                    "artifacts/FirmOffice"
+                ]
+            ),
+        ),
+        (
+            "executor",
+            create_modules!(by, "executor's code" = ["artifacts/ExecutorViews", "artifacts/ExecutorRuns"]),
+        ),
+        ("decryption", create!(by, "decryption's code" = "artifacts/Decryption"())),
+        ("succession", create!(by, "succession's code" = "artifacts/Succession"())),
+    ]
+}
+
+macro_rules! earlier_code {
+    ($committees:literal, $checkpoints:literal, $token:literal, $modules:tt) => {
         |by: Factory| {
-            let committees = create!(by, "committees' code" = $committees());
-            let checkpoints = create!(by, "checkpoints' code" = $checkpoints());
-            let token = create!(by, "token's code" = $token());
-            let (mut next, mut hash) = (Address::ZERO, B256::ZERO);
-            $(
-                if let Some(later) = by.creations.last().filter(|later| later.address == next) {
-                    hash = keccak256(later.init_code());
-                }
-                next = create!(by, "payroll's code" = $module(hash), _next: next);
-            )*
-            [committees, checkpoints, token, next]
+            vec![
+                ("committees", create!(by, "committees' code" = $committees())),
+                ("checkpoints", create!(by, "checkpoints' code" = $checkpoints())),
+                ("token", create!(by, "token's code" = $token())),
+                ("payroll", create_modules!(by, "payroll's code" = $modules)),
+            ]
         }
     };
 }
 
-type Code = fn(Factory) -> [Address; 4];
-
-const PROXIED: [&str; 4] = ["committees", "checkpoints", "token", "payroll"];
-
-const PRESENT_CODE: Code = code_of!(
-    "artifacts/Committees",
-    "artifacts/Checkpoints",
-    "artifacts/Token",
-    [
-        "artifacts/FirmKeys",
-        "artifacts/FirmReaders",
-        "artifacts/FirmStaff",
-        "artifacts/FirmMoney",
-        "artifacts/FirmViews",
-        "artifacts/FirmPayments",
-        "artifacts/FirmOffice"
-    ]
-);
-
 /// A network's addresses follow from the code that it began with, whatever it runs now.
 const EARLIER_CODE: [Code; 2] = [
-    code_of!(
+    earlier_code!(
         "released/45467612/Committees",
         "released/45467612/Checkpoints",
         "released/45467612/Token",
@@ -141,7 +172,7 @@ const EARLIER_CODE: [Code; 2] = [
             "released/45467612/FirmOffice"
         ]
     ),
-    code_of!(
+    earlier_code!(
         "released/4cd33282/Committees",
         "released/4cd33282/Checkpoints",
         "released/4cd33282/Token",
@@ -161,12 +192,12 @@ impl Platform {
     ///
     /// A constructor in it may give `msg.sender` no power, and its immutables may not depend on the block.
     pub fn derive(network: &Network, factory: Address) -> Self {
-        Self::begun_with(PRESENT_CODE, network, factory)
+        Self::begun_with(present_code, network, factory)
     }
 
     /// The same for each release that may have made the network, the present one first.
     pub fn of_each_release(network: &Network, factory: Address) -> impl Iterator<Item = Self> {
-        [PRESENT_CODE]
+        [present_code as Code]
             .into_iter()
             .chain(EARLIER_CODE)
             .map(move |code| Self::begun_with(code, network, factory))
@@ -177,34 +208,42 @@ impl Platform {
         let founded = network.contracts.founding.map(|named| derive_founding(network, named, &mut creations));
         let (founding, change_delay_s) =
             (founded.map(|(founding, _)| founding), network.contracts.change_delay_s);
-        let (old, by) =
+        let (old, mut by) =
             (founding.unwrap_or_default(), Factory { address: factory, creations: &mut creations });
 
-        let names = PROXIED.map(code_name).to_vec();
-        let codes = code(Factory { address: factory, creations: by.creations }).to_vec();
+        let released = code(Factory { address: factory, creations: by.creations });
+        let (names, codes): (Vec<_>, Vec<_>) =
+            released.into_iter().map(|(name, at)| (code_name(name), at)).unzip();
         let founders = Founders { foundingKey: old.key_generation, ..founders(network) };
         let founders = Bytes::from(founders.abi_encode());
-        let releases = create!(by, "releases" = "artifacts/Releases"(names, codes, founders.clone()));
-        let (name, at) = (code_name("committees"), by.creations.len() - 1);
-        let committees = create!(by, "committees" = "artifacts/Proxy"(Address::ZERO, releases, name, founders),
-            _releases: releases, _name: name);
+        let releases = create!(by, "releases" = "artifacts/Releases"(names.clone(), codes, founders.clone()));
+        let at = by.creations.len() - 1;
+        let committees = by.proxy("committees", Address::ZERO, releases, founders);
         by.creations[at].immutables.push(("{committees}", committees.abi_encode()));
-        let (name, wiring) = (code_name("checkpoints"), Bytes::from(old.checkpoints.abi_encode()));
-        let checkpoints = create!(by, "checkpoints" = "artifacts/Proxy"(Address::ZERO, releases, name, wiring),
-            _releases: releases, _name: name);
+        let checkpoints =
+            by.proxy("checkpoints", Address::ZERO, releases, old.checkpoints.abi_encode().into());
 
         let registrar = network.registrar.unwrap_or_default();
-        let executor = match founded {
-            Some((_, executor)) => executor,
-            None => create!(by, "executor" = "artifacts/Executor"(registrar, checkpoints),
-                registrar: registrar, checkpoints: checkpoints),
+        // A network that has an executor already keeps it first, since every handle names it.
+        let is_with_tables = founded.is_none() && names.contains(&code_name("executor"));
+        let (executor, decryption) = if is_with_tables {
+            let setup = (registrar, checkpoints, Address::ZERO).abi_encode();
+            let executor = by.proxy("executor", Address::ZERO, releases, setup.into());
+            (executor, by.proxy("decryption", Address::ZERO, releases, executor.abi_encode().into()))
+        } else {
+            let executor = match founded {
+                Some((_, executor)) => executor,
+                None => create!(by, "executor" = "released/b170554/Executor"(registrar, checkpoints),
+                    registrar: registrar, checkpoints: checkpoints),
+            };
+            let decryption = create!(by, "decryption" = "released/b170554/Decryption"(executor, committees),
+                executor: executor, committees: committees);
+            (executor, decryption)
         };
-        let decryption = create!(by, "decryption" = "artifacts/Decryption"(executor, committees),
-            executor: executor, committees: committees);
         let app_registry =
             create!(by, "app_registry" = "artifacts/AppRegistry"(decryption), decryption: decryption);
 
-        let contracts = Contracts {
+        let mut contracts = Contracts {
             factory,
             releases,
             committees,
@@ -214,16 +253,26 @@ impl Platform {
             app_registry,
             change_delay_s,
             founding,
+            second: None,
         };
+        contracts.second = (!is_with_tables).then(|| second_of(network.registrar, &contracts));
         Self { contracts, creations }
     }
 
-    /// The contract through which `key` acts as a network's registrar, until the key nodes name another.
-    pub fn replaceable_registrar(contracts: &Contracts, key: Address) -> Creation {
-        let (committees, mut creations) = (contracts.committees, Vec::new());
-        let by = Factory { address: contracts.factory, creations: &mut creations };
-        create!(by, "registrar" = "artifacts/Registrar"(committees, key), committees: committees);
-        creations.remove(0)
+    /// This program's code for the contracts that can change, as `factory` would create it.
+    pub fn release(factory: Address) -> Vec<Released> {
+        let mut creations = Vec::new();
+        let names = present_code(Factory { address: factory, creations: &mut creations });
+        let released = |(name, entry)| {
+            let count = creations.iter().take_while(|it| it.address != entry).count() + 1;
+            Released { name, modules: creations.drain(..count).collect() }
+        };
+        names.into_iter().map(released).collect()
+    }
+
+    /// What the second executor of `network` is initialized with.
+    pub fn second_setup(network: &Network) -> Bytes {
+        second_setup(network.registrar, &network.contracts)
     }
 
     /// The contracts that `network` names, if each is where the genuine one must be. It takes no ledger.
@@ -253,6 +302,33 @@ impl Platform {
             None => Ok(platform),
         }
     }
+}
+
+impl Factory<'_> {
+    fn proxy(
+        &mut self,
+        name: &'static str,
+        decryption: Address,
+        releases: Address,
+        arguments: Bytes,
+    ) -> Address {
+        create!(self, name = "artifacts/Proxy"(decryption, releases, code_name(name), arguments),
+            _releases: releases, _name: code_name(name))
+    }
+}
+
+fn second_setup(registrar: Option<Address>, contracts: &Contracts) -> Bytes {
+    (registrar.unwrap_or_default(), contracts.checkpoints, contracts.app_registry).abi_encode().into()
+}
+
+/// Where `Succession.sol` has the committees create them.
+fn second_of(registrar: Option<Address>, contracts: &Contracts) -> Executing {
+    let mut by = Factory { address: contracts.committees, creations: &mut Vec::new() };
+    let executor =
+        by.proxy("executor", Address::ZERO, contracts.releases, second_setup(registrar, contracts));
+    let decryption =
+        by.proxy("decryption", contracts.decryption, contracts.releases, executor.abi_encode().into());
+    Executing { executor, decryption }
 }
 
 /// A name in `Releases`, as the contracts take it.

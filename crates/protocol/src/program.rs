@@ -23,6 +23,17 @@ pub struct ProgramId {
     pub index: u32,
 }
 
+impl ProgramId {
+    /// Where an upgraded network's second executor begins to count in each block. Its programs may build on the
+    /// first's and never the reverse, so the order of ids is one in which they can be computed.
+    pub const SECOND_EXECUTOR: u32 = 1 << 19;
+
+    /// Whether that executor gave it.
+    pub fn is_of_second_executor(self) -> bool {
+        self.index >= Self::SECOND_EXECUTOR
+    }
+}
+
 /// The operations that a contract handed to the executor in one call.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Program {

@@ -6,6 +6,7 @@ use bytes::{Buf, TryGetError};
 use crate::{Computation, Handle, Input, Operation, Program, ProgramId, abi::Executor::ProgramRan};
 
 const VERSION: u8 = 1;
+const INPUT: u8 = 0;
 const MARK: u8 = 7;
 /// Code names a result by its index, and an operand by this plus its index.
 const FIRST_OPERAND: u16 = 256;
@@ -48,7 +49,7 @@ impl Program {
         }
         while let Ok(op) = reader.code.try_get_u8() {
             if op == MARK {
-                program.awaited.push(reader.value()?);
+                program.awaited.push(value(&mut reader.code, operands, reader.results)?);
             } else {
                 let (operation, index) = (reader.operation(op)?, program.computations.len());
                 reader.results = results.get(..=index).ok_or(ProgramError::Malformed)?;
@@ -67,16 +68,10 @@ impl Program {
             (FIRST_OPERAND + (operands.len() / 32) as u16 - 1).to_be_bytes()
         };
         for Computation { operation, .. } in &self.computations {
-            code.push(operation.words().0);
-            code.extend(operation.operands().flat_map(&mut name));
-            match operation {
-                Operation::Input(input) => {
-                    code.extend([&[input.limbs], input.sender.as_slice()].concat());
-                    inputs.push(input.bytes.clone().into());
-                }
-                Operation::Constant(value) => code.extend(value.to_be_bytes()),
-                Operation::Mul(_, factor) => code.extend(factor.to_be_bytes()),
-                _ => {}
+            operation.write(&mut code, &mut name);
+            if let Operation::Input(input) = operation {
+                code.extend([&[input.limbs], input.sender.as_slice()].concat());
+                inputs.push(input.bytes.clone().into());
             }
         }
         for &handle in &self.awaited {
@@ -107,39 +102,60 @@ struct Reader<'a> {
 
 impl Reader<'_> {
     fn operation(&mut self, op: u8) -> Result<Operation, ProgramError> {
+        if op != INPUT {
+            return Operation::read(op, &mut self.code, |code| value(code, self.operands, self.results));
+        }
+        let (limbs, mut sender) = (self.code.try_get_u8()?, Address::ZERO);
+        self.code.try_copy_to_slice(sender.as_mut_slice())?;
+        let bytes = self.inputs.split_off_first().ok_or(ProgramError::Malformed)?.0.clone();
+        Ok(Operation::Input(Box::new(Input { app: self.app, sender, limbs, bytes })))
+    }
+}
+
+fn value(code: &mut &[u8], operands: &[[u8; 32]], results: &[[u8; 32]]) -> Result<Handle, ProgramError> {
+    let name = code.try_get_u16()?;
+    let word = match name.checked_sub(FIRST_OPERAND) {
+        Some(index) => operands.get(usize::from(index)),
+        None => results.get(usize::from(name)),
+    };
+    word.map(|word| Handle(word.into())).ok_or(ProgramError::Malformed)
+}
+
+/// The steps that a program's code and a table's have in common. They differ in how they name a value.
+impl<T: Copy> Operation<T> {
+    pub(crate) fn read(
+        op: u8,
+        code: &mut &[u8],
+        value: impl Fn(&mut &[u8]) -> Result<T, ProgramError>,
+    ) -> Result<Self, ProgramError> {
         Ok(match op {
-            0 => {
-                let (limbs, mut sender) = (self.code.try_get_u8()?, Address::ZERO);
-                self.code.try_copy_to_slice(sender.as_mut_slice())?;
-                let bytes = self.inputs.split_off_first().ok_or(ProgramError::Malformed)?.0.clone();
-                Operation::Input(Box::new(Input { app: self.app, sender, limbs, bytes }))
-            }
-            1 => Operation::Constant(self.code.try_get_u64()?),
-            2 => Operation::Add(self.value()?, self.value()?),
-            3 => Operation::Sub(self.value()?, self.value()?),
-            4 => Operation::Neg(self.value()?),
-            5 => Operation::Mul(self.value()?, self.code.try_get_u16()?),
-            6 => Operation::Fold(self.value()?),
+            1 => Self::Constant(code.try_get_u64()?),
+            2 => Self::Add(value(code)?, value(code)?),
+            3 => Self::Sub(value(code)?, value(code)?),
+            4 => Self::Neg(value(code)?),
+            5 => Self::Mul(value(code)?, code.try_get_u16()?),
+            6 => Self::Fold(value(code)?),
             _ => return Err(ProgramError::Operation(op)),
         })
     }
 
-    fn value(&mut self) -> Result<Handle, ProgramError> {
-        let name = self.code.try_get_u16()?;
-        let word = match name.checked_sub(FIRST_OPERAND) {
-            Some(index) => self.operands.get(usize::from(index)),
-            None => self.results.get(usize::from(name)),
-        };
-        word.map(|word| Handle(word.into())).ok_or(ProgramError::Malformed)
+    pub(crate) fn write(&self, code: &mut Vec<u8>, name: impl FnMut(T) -> [u8; 2]) {
+        code.push(self.code());
+        code.extend(self.operands().flat_map(name));
+        match self {
+            Self::Constant(value) => code.extend(value.to_be_bytes()),
+            Self::Mul(_, factor) => code.extend(factor.to_be_bytes()),
+            _ => {}
+        }
     }
 }
 
 impl ProgramId {
-    fn from_abi(id: u64) -> Self {
+    pub(crate) fn from_abi(id: u64) -> Self {
         Self { block: id >> 32, index: id as u32 }
     }
 
-    fn to_abi(self) -> u64 {
+    pub(crate) fn to_abi(self) -> u64 {
         self.block << 32 | u64::from(self.index)
     }
 }

@@ -1,4 +1,4 @@
-//! Requests for decryption, as readers sign them.
+//! Requests for decryption that go on the ledger, as readers sign them. A [direct read](crate::Read) needs none.
 
 use alloy_primitives::{Address, B256, I256, address, b256};
 use alloy_sol_types::SolStruct;
@@ -6,19 +6,17 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    Approval, Fold, Handle, Identity, MAX_GRANTS, MAX_LIMBS, Network, Partner, Verifier,
+    Approval, Fold, Handle, Identity, MAX_GRANTS, MAX_LIMBS, Network, Partner, Read, Verifier,
     abi::{Decryption, typed},
     approval::pair_hash,
     bounded::at_most,
-    schema,
+    read, schema,
 };
 
 /// The most handles in one request.
 pub const MAX_REQUEST_HANDLES: usize = 32;
 /// Checking a request, and proving, sealing and signing its answer, cost about as much as this many limbs.
 const LIMBS_PER_ANSWER: u64 = 8;
-/// Searching this many handles of a grant's list costs the ledger about as much as a limb costs a key node.
-const LISTED_PER_LIMB: u64 = 2;
 
 /// The reader of public values. Its key is [no secret](Identity::anyone), and the ledger lets it read nothing else.
 pub const ANYONE: Address = address!("0xA51250c6177ff3aa689d16ca115cB854AC246709");
@@ -27,7 +25,7 @@ const ANYONES_SEALING_KEY: B256 = b256!("0xbdaabcadf1c96719711f44de87eb34ddcf3a3
 /// The largest number that JSON carries exactly.
 const NEVER: u64 = (1 << 53) - 1;
 
-/// The request's EIP-712 hash, so a replay has the same id and is served once.
+/// A request's EIP-712 hash, or a direct read's [id](Read::id). A copy has the same one.
 pub type RequestId = B256;
 
 /// The reader signs all of this, so whoever passes a request on can change nothing about how it is served.
@@ -42,7 +40,7 @@ pub struct Request {
     /// A one-time X25519 key, to which the shares are sealed.
     #[schema(value_type = schema::Word)]
     pub public_key: B256,
-    /// Unix seconds. On the ledger it counts only at inclusion. A direct request is not answered after it.
+    /// The last Unix second at which it may enter a block.
     pub expiry: u64,
     /// The lists of the permanent grants that the request relies on. A list of one handle, and the request's own
     /// list, need not be shown.
@@ -107,8 +105,12 @@ impl Request {
 
     /// What serving it takes, in limbs. Every queue and budget on the read path counts in these.
     pub fn cost(&self) -> u64 {
-        let listed: usize = self.grants.iter().map(Vec::len).sum();
-        cost_of_reading(&self.handles) + listed as u64 / LISTED_PER_LIMB
+        read::cost(&self.handles, &self.grants)
+    }
+
+    /// What it asks for.
+    pub fn read(&self) -> Read {
+        Read { handles: self.handles.clone(), grants: self.grants.clone(), fold: self.fold }
     }
 
     fn struct_hash(&self) -> B256 {
@@ -141,11 +143,12 @@ impl From<&Decryption::SignedRequest> for Request {
 }
 
 /// A request with a signature that has yet to be verified.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SignedRequest {
     /// What is signed.
     pub request: Request,
     /// The reader's, if the request is genuine.
+    #[schema(value_type = schema::Approval)]
     pub signature: Approval,
 }
 
@@ -182,20 +185,12 @@ impl SignedRequest {
 
     /// Checks the numbers of its handles and lists, which is cheaper than its signature.
     pub fn check_sizes(&self) -> Result<(), RequestError> {
-        let fits = |list: &Vec<Handle>| (1..=MAX_REQUEST_HANDLES).contains(&list.len());
-        if !fits(&self.request.handles) {
-            return Err(RequestError::Handles(self.request.handles.len()));
-        }
-        if self.request.grants.len() > MAX_GRANTS || !self.request.grants.iter().all(fits) {
-            return Err(RequestError::Grants);
-        }
-        Ok(())
+        read::check_sizes(&self.request.handles, &self.request.grants)
     }
 
     /// What to ask `Decryption.mayRead` about this request.
     pub fn to_read(&self) -> Decryption::Read {
-        let Decryption::SignedRequest { reader, handles, grants, .. } = self.to_abi();
-        Decryption::Read { reader, handles, grants }
+        self.request.read().to_abi(self.request.reader)
     }
 
     /// As the ledger takes it.
@@ -222,7 +217,7 @@ fn digest(network: &Network, struct_hash: B256) -> B256 {
     network.signing_hash_of(network.contracts.decryption, struct_hash)
 }
 
-fn words(handles: &[Handle]) -> Vec<B256> {
+pub(crate) fn words(handles: &[Handle]) -> Vec<B256> {
     handles.iter().map(|handle| handle.0).collect()
 }
 

@@ -4,11 +4,12 @@ use alloy_primitives::{Address, B256};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use veilpay_protocol::account::Entry;
-use veilpay_protocol::permit::SignedPermit;
+use veilpay_protocol::permit::{Permit, SignedAnswerKey, SignedPermit, Ticket};
 use veilpay_protocol::table::{Header, Row, RowProof, Table, TableId, prove_row, rows_root};
-use veilpay_protocol::{Contracts, Digest, Handle, Network, Vote};
+use veilpay_protocol::{Committee, Contracts, Digest, Handle, KeyNodeInfo, Network, Read, Vote};
 
 const ACCOUNTS: &str = include_str!("../../../vectors/accounts.json");
+const SESSIONS: &str = include_str!("../../../vectors/sessions.json");
 const TABLES: &str = include_str!("../../../vectors/tables.json");
 
 fn get<T: DeserializeOwned>(value: &Value, field: &str) -> T {
@@ -47,6 +48,49 @@ fn a_permit_counts_for_one_hour_one_account_and_one_network() {
         assert_eq!(is_allowed, it["isAllowed"], "{it}");
         assert!(!is_allowed || signed.permit.id(&network) == get::<B256>(&it, "id"));
     }
+}
+
+#[test]
+fn a_ticket_admits_only_its_own_permit_at_its_own_gateway() {
+    let file: Value = serde_json::from_str(SESSIONS).unwrap();
+    let addresses: Vec<Address> = get(&file, "gateways");
+    let (tickets, gateways) = Ticket::issue(&get::<B256>(&file, "seed").0, &addresses);
+    assert_eq!((&tickets, gateways), (&get(&file, "tickets"), get(&file, "commitment")));
+    let permit = Permit {
+        account: Address::ZERO,
+        session_key: B256::ZERO,
+        app: Address::ZERO,
+        expires_at: 0,
+        gateways,
+    };
+    for (place, ticket) in tickets.iter().enumerate() {
+        for (other, &gateway) in addresses.iter().enumerate() {
+            assert_eq!(ticket.admits(&permit, gateway), other == place);
+            // All that one gateway learns of the others' tickets is their hashes.
+            let mut guesses = ticket.others.iter().map(|&secret| Ticket { secret, ..tickets[other].clone() });
+            assert!(guesses.all(|guess| !guess.admits(&permit, gateway)));
+        }
+        assert!(!ticket.admits(&Permit { gateways: B256::ZERO, ..permit }, addresses[place]));
+    }
+}
+
+#[test]
+fn a_read_has_its_id_and_an_answer_key_counts_for_one_key_node_and_one_network() {
+    let file: Value = serde_json::from_str(SESSIONS).unwrap();
+    for it in get::<Vec<Value>>(&file, "reads") {
+        assert_eq!(get::<Read>(&it, "read").id(get(&file, "permit")), get::<B256>(&it, "id"));
+    }
+    let info = |address| KeyNodeInfo { address, sealing_key: B256::ZERO, url: String::new() };
+    let network = Network {
+        chain_id: get(&file, "chainId"),
+        contracts: Contracts { committees: get(&file, "committees"), ..Contracts::default() },
+        key_nodes: Committee::new(2, [Address::ZERO, get(&file, "keyNode")].map(info).into()),
+        ..Network::default()
+    };
+    let signed: SignedAnswerKey = get(&file, "answerKey");
+    assert_eq!([0, 1, 2].map(|seat| signed.is_of(&network, seat)), [false, true, false]);
+    assert!(!SignedAnswerKey { key: B256::ZERO, ..signed }.is_of(&network, 1));
+    assert!(!signed.is_of(&Network { chain_id: 1, ..network }, 1));
 }
 
 #[test]

@@ -25,11 +25,12 @@ fn read(reply: &[u8], piece_bytes: usize) -> Result<Vec<DecryptLine>, BadFrame> 
 
 #[test]
 fn a_call_has_the_bytes_of_the_vector_and_no_more_or_fewer() {
-    let (value, bytes) = vector("call");
-    let call = Encoding::Binary.decode_call(&bytes).unwrap();
-    assert_eq!((json!(call), &wire::encode(&call)), (value, &bytes));
-    assert!(Encoding::Binary.decode_call(&[&bytes[..], &[0]].concat()).is_err());
-    assert!((0..bytes.len()).all(|end| Encoding::Binary.decode_call(&bytes[..end]).is_err()));
+    for (value, bytes) in ["call", "ledger_call"].map(vector) {
+        let call = Encoding::Binary.decode_call(&bytes).unwrap();
+        assert_eq!((json!(call), &wire::encode(&call)), (value, &bytes));
+        assert!(Encoding::Binary.decode_call(&[&bytes[..], &[0]].concat()).is_err());
+        assert!((0..bytes.len()).all(|end| Encoding::Binary.decode_call(&bytes[..end]).is_err()));
+    }
 }
 
 #[test]
@@ -48,7 +49,7 @@ fn a_few_bytes_cannot_make_a_reader_hold_or_hash_many() {
     let repeating = |groups, ciphertext_bytes| {
         let group = AnswerGroup { ciphertexts: vec![vec![1; ciphertext_bytes].into()], shares: Vec::new() };
         let answers = vec![group; groups];
-        let update = DecryptUpdate { id: Default::default(), stage: Stage::Ready, block: None, answers };
+        let update = DecryptUpdate { read: 0, stage: Stage::Ready, block: None, answers };
         read(&LineWriter::new(Encoding::Binary).write(update.into()), 1 << 14).map(drop)
     };
     // The first is the most that a gateway takes from a key node for the widest request.
@@ -57,6 +58,11 @@ fn a_few_bytes_cannot_make_a_reader_hold_or_hash_many() {
     for head in [[0, 255, 255, 255], [2, 0, 0, 1]] {
         assert_eq!(read(&head, 4), Err(BadFrame));
     }
+}
+
+#[test]
+fn a_share_may_leave_out_only_a_key_that_its_seat_has_had() {
+    assert_eq!(read(&[0, 0, 0, 10, 0, 4, 0, 1, 0, 1, 7, 0, 0, 0], 1), Err(BadFrame));
 }
 
 #[test]

@@ -3,9 +3,9 @@
 use alloy_sol_types::SolEvent;
 use proptest::{collection::vec, prelude::*};
 use veilpay_protocol::{
-    B256, Contracts, Event, Program,
+    B256, Contracts, Event, Program, SignedVotes,
     abi::{Checkpoints, Decryption, Executor},
-    stream,
+    shares, stream,
     wire::{self, Call},
 };
 
@@ -45,10 +45,9 @@ proptest! {
         decode_both_ways::<wire::AskManifest>(&bytes);
         decode_both_ways::<wire::AskHandle>(&bytes);
         decode_both_ways::<wire::Claim>(&bytes);
-        _ = wire::decode::<stream::WantShares>(&bytes);
-        _ = wire::decode::<stream::Shares>(&bytes);
-        _ = wire::decode::<stream::WantResults>(&bytes);
-        _ = wire::decode::<stream::Results>(&bytes);
+        decode_both_ways::<shares::AskShares>(&bytes);
+_ = wire::decode::<stream::WantResults>(&bytes);
+        _ = wire::decode::<SignedVotes>(&bytes);
     }
 
     #[test]

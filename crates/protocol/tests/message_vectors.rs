@@ -3,7 +3,9 @@
 use alloy_primitives::hex;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::Value;
-use veilpay_protocol::stream::{Results, Shares, WantResults, WantShares};
+use veilpay_protocol::SignedVotes;
+use veilpay_protocol::shares::{AskShares, Shares};
+use veilpay_protocol::stream::WantResults;
 use veilpay_protocol::wire::{self, Call};
 
 fn bytes_of<T: Serialize + DeserializeOwned>(vector: &Value) -> Value {
@@ -26,7 +28,7 @@ fn every_message_has_the_bytes_of_its_version() {
     }
     exchange!(AskVotes AskCiphertexts AskProofs AskEndorsements AskManifest);
     exchange!(AskOperands AskValues AskSettled AskHandle Claim);
-    exchange!(WantShares: WantShares, Shares);
-    exchange!(WantResults: WantResults, Vec<Results>);
+    exchange!(AskShares: AskShares, Shares);
+    exchange!(WantResults: WantResults, SignedVotes);
     assert!(now == file, "the messages are now {now}");
 }

@@ -4,7 +4,7 @@ use rand::{SeedableRng, rngs::StdRng};
 use veilpay_protocol::{
     Address, Approval, B256, BatchId, Committee, Contracts, Credential, Digest, Fold, Handle, Identity,
     KeyNodeInfo, Network, OperatorInfo, Partner, Request, RequestError, Signature, SignedRequest,
-    SignedVotes, Via, Vote, checkpoint::Endorsement, plaintext_hash, wire::Answer,
+    SignedVotes, Via, Vote, checkpoint::Endorsement, permit::SignedAnswerKey, plaintext_hash,
 };
 
 const WORD: B256 = B256::repeat_byte(1);
@@ -33,7 +33,7 @@ fn no_signature_passes_as_another_kind_or_on_another_chain_or_deployment() {
     let home = network(1, 1, reader);
     let votes = vec![Vote { handle, digest: Digest(WORD) }];
     let request = Request::new(reader, vec![handle], WORD, 1);
-    let answer = Answer::sign(&home, &signer, WORD, 1, Vec::new(), WORD.to_vec().into());
+    let answer = SignedAnswerKey::sign(&home, &signer, WORD.0);
 
     let signatures = [
         SignedVotes::sign(&home, &signer, votes.clone()).signature,
@@ -50,7 +50,7 @@ fn no_signature_passes_as_another_kind_or_on_another_chain_or_deployment() {
                 .endorser(network)
                 .is_some(),
             SignedRequest { request: request.clone(), signature: signature.into() }.verify(network).is_ok(),
-            Answer { signature, ..answer.clone() }.signer(network, WORD).is_some(),
+            SignedAnswerKey { signature, ..answer }.is_of(network, 0),
             signature.signer(plaintext_hash(network, Default::default(), handle, 1)) == Some(reader),
             Credential { expiry: 1, signature }.seat(network, reader).is_some(),
         ]
@@ -113,43 +113,4 @@ fn an_approval_has_one_encoding() {
     };
     assert!(decode(&[]) && decode(&[0; 33]) && decode(&[1; 33]));
     assert!(!decode(&[2; 33]) && !decode(&[0; 32]) && !decode(&[0; 34]));
-}
-
-#[test]
-fn an_answer_cannot_be_moved_to_another_block() {
-    let signer = Identity::generate(&mut StdRng::seed_from_u64(1));
-    let home = network(1, 1, signer.address());
-    let answer = Answer::sign(&home, &signer, WORD, 7, Vec::new(), WORD.to_vec().into());
-    assert_eq!(answer.signer(&home, WORD), Some(0));
-    assert_eq!(Answer { block: 8, ..answer }.signer(&home, WORD), None);
-}
-
-#[test]
-fn an_answer_counts_only_in_the_epoch_that_it_was_signed_for() {
-    let signer = Identity::from_secret(&[1; 32]).unwrap();
-    let (first, mut next) = (network(1, 1, signer.address()), network(1, 1, signer.address()));
-    next.key_nodes.epoch = 3;
-    let answer = Answer::sign(&next, &signer, WORD, 7, Vec::new(), WORD.to_vec().into());
-    assert_eq!([&first, &next].map(|network| answer.signer(network, WORD)), [None, Some(0)]);
-    assert_eq!(Answer { epoch: 0, ..answer }.signer(&first, WORD), None);
-}
-
-#[test]
-fn an_answer_of_a_batch_is_signed_for_its_own_request_and_contents_only() {
-    let signer = Identity::generate(&mut rand::thread_rng());
-    let home = network(1, 1, signer.address());
-    for count in 1..=9 {
-        let answer = |n| (B256::repeat_byte(n), Answer { sealed: vec![n].into(), ..Answer::default() });
-        let answers = Answer::sign_all(&home, &signer, (0..count).map(answer).collect());
-        for (n, answer) in (0..).zip(answers) {
-            let (id, other) = (B256::repeat_byte(n), n ^ 1);
-            assert_eq!(answer.signer(&home, id), Some(0));
-            assert_eq!(answer.signer(&home, B256::repeat_byte(other)), None);
-            assert_eq!(Answer { sealed: vec![other].into(), ..answer.clone() }.signer(&home, id), None);
-            assert_eq!(
-                Answer { path: [&answer.path[..], &[0; 32]].concat().into(), ..answer }.signer(&home, id),
-                None
-            );
-        }
-    }
 }

@@ -1,6 +1,7 @@
 //! Changing a network: what key nodes approve, and how. `veilpay committee` and a local network do it the same way.
 
 use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
 use veilpay_chain::{Header, Rpc, RpcError, Sender, Tag, Tx, until_found};
 use veilpay_cipher::DealingKey;
 use veilpay_protocol::abi::Committees::{
@@ -8,12 +9,14 @@ use veilpay_protocol::abi::Committees::{
 };
 use veilpay_protocol::{Address, Network};
 
-use crate::Role;
+use crate::{Role, nodes::POLL};
 
 /// `Committees.Role`
 pub const OPERATOR: u8 = 1;
 /// `Committees.Role`
 pub const KEY_NODE: u8 = 2;
+/// `Committees.Role`
+pub const SPARE: u8 = 3;
 /// Whoever happens to approve last also pays for storing the change.
 const STORING_GAS_PER_ITEM: u64 = 50_000;
 const STORING_GAS: u64 = 400_000;
@@ -28,6 +31,37 @@ pub fn same_roster(network: &Network, role: Role) -> Change {
         _ => (KEY_NODE, key_nodes.iter().map(|node| node.address).collect(), key_nodes.threshold),
     };
     Change { role, members, threshold: threshold as u8, ..Change::default() }
+}
+
+/// The change that leaves the spares as they are.
+pub fn same_spares(network: &Network) -> Change {
+    Change {
+        role: SPARE,
+        members: network.spares.iter().map(|spare| spare.address).collect(),
+        ..Change::default()
+    }
+}
+
+/// Has these key nodes approve further spares, and returns once those are admitted in a final block. Each must register
+/// its URL meanwhile.
+pub async fn admit(key_nodes: &[Sender], network: &Network, spares: &[Address]) -> Result<()> {
+    let rpc = key_nodes.first().context("no key node runs")?.rpc();
+    let view = async || rpc.sitting_with_urls(network, Tag::Finalized, |_| true).await;
+    let waits = |view: &Network, spare: &Address| !view.is_spare(*spare) && role_of(view, *spare).is_none();
+    let sitting = view().await?;
+    let (mut change, newcomers) = (same_spares(&sitting), spares.iter().filter(|it| waits(&sitting, it)));
+    change.members.extend(newcomers);
+    if change == same_spares(&sitting) {
+        return Ok(());
+    }
+    if let Some((serial, begun)) = under_way(rpc, &sitting).await? {
+        ensure!(begun == change, "that would cancel change {serial}, which is under way");
+    }
+    try_join_all(key_nodes.iter().map(|node| approve(node, &sitting, &change))).await?;
+    while !view().await.is_ok_and(|view| !spares.iter().any(|it| waits(&view, it))) {
+        tokio::time::sleep(POLL).await;
+    }
+    Ok(())
 }
 
 /// The committee in which `member` sits.

@@ -113,24 +113,6 @@ pub async fn deploy(deployer: &Sender, committee: &CommitteeFile) -> Result<Depl
     create_contracts(deployer, &committee.undeployed()?).await
 }
 
-/// The same for parties that hold their own keys. The `committee`'s registrar becomes a contract, so that the key
-/// nodes can replace its key.
-pub async fn deploy_among_parties(deployer: &Sender, committee: &mut CommitteeFile) -> Result<Deployment> {
-    let Some(key) = committee.registrar else { return deploy(deployer, committee).await };
-    let (mut network, mut contracts) = (committee.undeployed()?, Contracts::default());
-    let creations = |factory| {
-        let registrar = Platform::replaceable_registrar(&Platform::derive(&network, factory).contracts, key);
-        network.registrar = Some(registrar.address);
-        let mut platform = Platform::derive(&network, factory);
-        contracts = platform.contracts;
-        platform.creations.push(registrar);
-        platform.creations
-    };
-    let (_, deployed_at) = create_from_new_factory(deployer, creations).await?;
-    committee.registrar = network.registrar;
-    Ok(Deployment { chain_id: deployer.rpc().chain_id().await?, deployed_at, contracts })
-}
-
 /// Creates all but the founding contracts of `network`, from a new factory.
 pub(crate) async fn create_contracts(deployer: &Sender, network: &Network) -> Result<Deployment> {
     let platform = |factory| Platform::derive(network, factory);

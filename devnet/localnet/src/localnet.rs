@@ -16,7 +16,10 @@ use rustix::process::Signal;
 use serde_json::json;
 use veilpay_chain::{Rpc, Sender, Tag, Watcher};
 use veilpay_node::network_file;
-use veilpay_protocol::{Identity, Network, abi::Committees::Change};
+use veilpay_protocol::{
+    Identity, Network,
+    abi::Committees::{Change, isBarredCall},
+};
 
 use crate::{
     NodeId, NodePlan, Pad, Plan, Role,
@@ -258,6 +261,28 @@ impl Localnet {
         try_join_all(pairs.iter().map(|&(_, new)| self.wait_ready(new))).await.map(drop)
     }
 
+    /// Starts these [newcomers](Plan::add_newcomer), and has the key nodes admit them as spares. It leaves out any that
+    /// has a seat or has lost one for lying, and those for which there is no room.
+    pub async fn admit_spares(&self, newcomers: &[NodeId]) -> Result<()> {
+        let sitting = self.rpc.sitting_with_urls(&self.network, Tag::Finalized, |_| true).await?;
+        let (contract, mut spares) = (self.network.contracts.committees, Vec::new());
+        for &id in newcomers {
+            let account = self.identity(id).address();
+            if role_of(&sitting, account).is_none()
+                && !sitting.is_spare(account)
+                && !self.rpc.call(contract, &isBarredCall { account }, Tag::Finalized).await?
+                && sitting.spares.len() + spares.len() < sitting.most_spares()
+            {
+                spares.push(account);
+            }
+        }
+        self.fund_the_penniless(&spares).await?;
+        newcomers.iter().filter(|&&id| self.pid(id).is_none()).try_for_each(|&id| self.start(id))?;
+        let admitted =
+            async { changes::admit(&self.approvers(&sitting).await?, &self.network, &spares).await };
+        tokio::time::timeout(PATIENCE, admitted).await.context("the spares have not been admitted")?
+    }
+
     /// Whether the contracts run this program's code, as a network does that it has made or released code for.
     pub async fn runs_own_code(&self) -> Result<bool> {
         Ok(release::runs_own_code(&self.rpc, &self.network).await?)
@@ -268,17 +293,17 @@ impl Localnet {
         let released = async {
             let factory = match self.own_release().await? {
                 Some(factory) => factory,
-                None => release::deploy(&self.funder, &self.network).await?,
+                None => release::deploy(&self.funder).await?,
             };
             fs::write(self.plan().dir().join(RELEASE_FILE), factory.to_string())?;
             let (sitting, _) = self.rpc.sitting(&self.network, Tag::Finalized).await?;
-            let change = release::change(&self.network, factory);
+            let change = release::change(factory);
             if let Some((serial, begun)) = changes::under_way(&self.rpc, &sitting).await? {
                 ensure!(begun == change, "a release would cancel change {serial}, which is under way");
             } else if !release::is_running(&self.rpc, &self.network, factory).await? {
                 self.approve(&sitting, &change).await?;
             }
-            while !release::is_running(&self.rpc, &self.network, factory).await.unwrap_or(false) {
+            while !self.runs_own_code().await.unwrap_or(false) {
                 tokio::time::sleep(POLL).await;
             }
             anyhow::Ok(())
@@ -290,11 +315,16 @@ impl Localnet {
     async fn own_release(&self) -> Result<Option<Address>> {
         let noted = fs::read_to_string(self.plan().dir().join(RELEASE_FILE)).ok();
         let Some(factory) = noted.and_then(|it| it.parse().ok()) else { return Ok(None) };
-        Ok(release::is_deployed(&self.rpc, &self.network, factory).await?.then_some(factory))
+        Ok(release::is_deployed(&self.rpc, factory).await?.then_some(factory))
     }
 
-    /// As every sitting key node that runs here.
     async fn approve(&self, sitting: &Network, change: &Change) -> Result<()> {
+        let key_nodes = self.approvers(sitting).await?;
+        try_join_all(key_nodes.iter().map(|node| changes::approve(node, sitting, change))).await.map(drop)
+    }
+
+    /// Every sitting key node that runs here.
+    async fn approvers(&self, sitting: &Network) -> Result<Vec<Sender>> {
         let key_nodes = self
             .plan()
             .nodes_of(Role::Key)
@@ -303,12 +333,15 @@ impl Localnet {
         let key_nodes: Vec<_> =
             key_nodes.map(|node| Sender::new(&self.watcher, Arc::new(node.identity.clone()))).collect();
         // A restore may have taken a newcomer's gas back.
-        for account in Vec::from_iter(key_nodes.iter().map(Sender::address)) {
-            if self.rpc.balance(account, Tag::Head).await?.is_zero() {
-                self.fund(&[account]).await?;
-            }
-        }
-        try_join_all(key_nodes.iter().map(|node| changes::approve(node, sitting, change))).await.map(drop)
+        self.fund_the_penniless(&Vec::from_iter(key_nodes.iter().map(Sender::address))).await?;
+        Ok(key_nodes)
+    }
+
+    async fn fund_the_penniless(&self, accounts: &[Address]) -> Result<()> {
+        let balances = try_join_all(accounts.iter().map(|&it| self.rpc.balance(it, Tag::Head))).await?;
+        let penniless = accounts.iter().zip(balances).filter(|(_, balance)| balance.is_zero());
+        let penniless = Vec::from_iter(penniless.map(|(&account, _)| account));
+        if penniless.is_empty() { Ok(()) } else { self.fund(&penniless).await }
     }
 
     /// Kills the registrar, which is the relayer too, and starts it again.

@@ -42,6 +42,10 @@ pub(crate) async fn start_members(
     keyless: BTreeSet<NodeId>,
 ) -> Result<BTreeSet<NodeId>> {
     let plan = &nodes.plan;
+    // A founder that has lost its seat. Whoever starts newcomers starts the other spares.
+    let waiting =
+        plan.nodes().filter(|node| sitting.is_spare(node.identity.address()) && !plan.is_newcomer(node.id));
+    waiting.map(|node| node.id).try_for_each(|id| nodes.start(id))?;
     let members = plan
         .nodes()
         .filter(|node| node.id.role == Role::Gateway || role_of(sitting, node.identity.address()).is_some());

@@ -8,10 +8,9 @@ use std::net::IpAddr;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use veilpay_protocol::RequestId;
 use veilpay_protocol::gateway::Problem;
 
-use crate::pool::{Call, Progress, RequestPool};
+use crate::pool::{Call, Progress, ReadKey, RequestPool};
 
 /// The latest that is known of a request.
 #[derive(Clone, Default)]
@@ -28,10 +27,10 @@ pub struct Callers(Mutex<Tables>);
 
 #[derive(Default)]
 struct Tables {
-    news: HashMap<RequestId, watch::Sender<News>>,
+    news: HashMap<ReadKey, watch::Sender<News>>,
     arrived: Vec<(Call, IpAddr)>,
     /// Requests that have lost a caller.
-    hung_up: Vec<RequestId>,
+    hung_up: Vec<ReadKey>,
 }
 
 impl Callers {
@@ -39,7 +38,7 @@ impl Callers {
     pub fn join(&self, call: Call, address: IpAddr) -> (watch::Receiver<News>, bool) {
         let new = watch::Sender::default();
         let tables = &mut *self.0.lock();
-        let callers = tables.news.entry(call.id).or_insert(new);
+        let callers = tables.news.entry(call.key).or_insert(new);
         let (is_copy, mut news) = (!callers.is_closed(), callers.subscribe());
         // A reader who comes back finds the answers that have gathered.
         news.mark_changed();
@@ -48,7 +47,7 @@ impl Callers {
     }
 
     /// The caller's receiver must have been dropped.
-    pub fn hang_up(&self, id: RequestId) {
+    pub fn hang_up(&self, id: ReadKey) {
         self.0.lock().hung_up.push(id);
     }
 
@@ -59,26 +58,25 @@ impl Callers {
             hung_up.retain(|id| news.get(id).is_none_or(watch::Sender::is_closed));
             let deserted: Vec<_> = hung_up.drain(..).map(|id| (id, news.remove(&id))).collect();
             // The others have hung up, or were refused with an earlier caller.
-            arrived.retain(|(call, _)| news.contains_key(&call.id));
+            arrived.retain(|(call, _)| news.contains_key(&call.key));
             (std::mem::take(arrived), deserted)
         };
         deserted.iter().for_each(|&(id, _)| pool.close(id));
         for (call, address) in arrived {
-            pool.notify_if_open(call.id);
             pool.open(call, address, now_ms);
         }
         deserted
     }
 
     /// Call it before the pool is used again, or it could end the request's next call too.
-    pub fn refuse(&self, id: RequestId, problem: Problem) {
+    pub fn refuse(&self, id: ReadKey, problem: Problem) {
         let callers = self.0.lock().news.remove(&id);
         callers.inspect(|callers| drop(callers.send_replace(News::Refused(problem))));
     }
 
     /// Call it before the pool is used again. The result wakes the callers, which is slow, and may be run later.
-    pub fn notify(&self, version: u64, progress: Progress) -> Option<impl FnOnce() + use<>> {
-        let callers = self.0.lock().news.get(&progress.id)?.clone();
+    pub fn notify(&self, id: ReadKey, version: u64, progress: Progress) -> Option<impl FnOnce() + use<>> {
+        let callers = self.0.lock().news.get(&id)?.clone();
         Some(move || {
             callers.send_if_modified(|news| {
                 let is_new = match news {

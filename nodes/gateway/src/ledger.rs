@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use alloy_primitives::U128;
+
 use metrics::counter;
 use serde_json::json;
 use tokio::sync::{mpsc, watch};
@@ -16,16 +17,14 @@ use veilpay_chain::{
     Answered, AskedAt, FollowError, RpcError, Scope, SendError, Sender, Tag, Tx, Updates, Watcher, follow,
 };
 use veilpay_protocol::abi::{Decryption, Executor};
-use veilpay_protocol::checkpoint::ProvedValue;
-use veilpay_protocol::wire::AskValues;
 use veilpay_protocol::{BlockId, ChainUpdate, Grantor};
 
-use crate::RequestPool;
-use crate::gateway::{Gateway, LedgerAction};
-use crate::pool::{Batch, Fetch, Screening, Verdict, Verdicts};
+use veilpay_reads::access;
 
-/// The pool has long asked others by then. This only frees an operator whose call was swallowed.
-const FETCH_AGAIN_AFTER: Duration = Duration::from_secs(10);
+use crate::RequestPool;
+use crate::gateway::Gateway;
+use crate::pool::{Action, Batch, Screening, Verdict, Verdicts};
+
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const FUNDS_INTERVAL: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(600);
@@ -38,7 +37,7 @@ const RECLASS_INTERVAL: Duration = Duration::from_secs(1);
 const RECALL_TRIES: u32 = 8;
 
 /// Returns only if the ledger breaks finality.
-pub async fn run(gateway: &Arc<Gateway>, actions: mpsc::UnboundedReceiver<LedgerAction>) -> FollowError {
+pub async fn run(gateway: &Arc<Gateway>, actions: mpsc::UnboundedReceiver<Action>) -> FollowError {
     let (watcher, start) = loop {
         match connect(gateway).await {
             Ok(connected) => break connected,
@@ -146,7 +145,7 @@ async fn apply(gateway: &Arc<Gateway>, mut updates: Updates, head: &watch::Sende
 
 async fn carry_out(
     gateway: &Arc<Gateway>,
-    mut actions: mpsc::UnboundedReceiver<LedgerAction>,
+    mut actions: mpsc::UnboundedReceiver<Action>,
     sender: Sender,
     head: &watch::Sender<u64>,
 ) -> Infallible {
@@ -155,11 +154,11 @@ async fn carry_out(
         let (action, gateway) =
             (actions.recv().await.expect("the gateway holds the sender"), gateway.clone());
         match action {
-            LedgerAction::Screen(screening) => tasks.spawn(screen(gateway, screening)),
-            LedgerAction::Fetch(call) => tasks.spawn(fetch(gateway, call)),
-            LedgerAction::Submit(batch) => {
-                tasks.spawn(submit(gateway, sender.clone(), batch, head.subscribe()))
-            }
+            Action::Screen(screening) => tasks.spawn(screen(gateway, screening)),
+            Action::Fetch(call) => tasks.spawn(gateway.fetch(call)),
+            Action::Ask(call) => tasks.spawn(gateway.ask(call)),
+            Action::Notify(_) | Action::Refuse(..) => unreachable!("callers are told at once"),
+            Action::Submit(batch) => tasks.spawn(submit(gateway, sender.clone(), batch, head.subscribe())),
         };
         while tasks.try_join_next().is_some() {}
     }
@@ -177,9 +176,8 @@ async fn screen(gateway: Arc<Gateway>, mut screening: Screening) {
 }
 
 async fn access_at(gateway: &Gateway, screening: &Screening, at: AskedAt<'_>) -> Result<Verdicts, RpcError> {
-    let reads: Vec<_> = screening.requests.iter().map(|(_, signed, _)| signed.to_read()).collect();
-    let Answered { block, answers } =
-        gateway.rpc.may_read(gateway.ctx.network.contracts.decryption, reads, at).await?;
+    let questions = Vec::from_iter(screening.questions());
+    let Answered { block, answers } = access(&gateway.tables, &questions, at, Tag::Latest).await?;
     let verdict = |access: Executor::Access| Verdict {
         is_allowed: access.isAllowed,
         is_permanent: access.isPermanent,
@@ -191,49 +189,42 @@ async fn access_at(gateway: &Gateway, screening: &Screening, at: AskedAt<'_>) ->
 }
 
 async fn verdicts(gateway: &Gateway, screening: &mut Screening) -> Result<Verdicts, RpcError> {
-    let (rpc, decryption) = (&gateway.rpc, gateway.ctx.network.contracts.decryption);
-    if screening.requests.iter().any(|&(.., may_go_directly)| may_go_directly)
-        && let Some(finalized) = rpc.known_final_header()
-        && let Ok(earlier) = access_at(gateway, screening, AskedAt::BlockOrFinalSince(&finalized)).await
-    {
+    let (rpc, contracts) = (&gateway.rpc, &gateway.ctx.network.contracts);
+    if screening.has_direct_reads() {
+        let finalized = match rpc.known_final_header() {
+            Some(known) => known,
+            None => rpc.header(Tag::Finalized).await?,
+        };
+        let earlier = access_at(gateway, screening, AskedAt::BlockOrFinalSince(&finalized)).await?;
         gateway.pool(|pool, now_ms| pool.on_screened_earlier(screening, earlier, now_ms));
     }
-    if screening.requests.is_empty() {
+    if screening.questions().len() == 0 {
         return Ok(Verdicts { block: rpc.known_finalized(), verdicts: Vec::new() });
     }
     let head = rpc.header(Tag::Latest).await?;
     let mut verdicts = access_at(gateway, screening, AskedAt::Block(&head)).await?.verdicts;
 
-    // Looking a request up costs more than the access check, and the direct way has no use for it.
-    let (indirect, lookups): (Vec<_>, Vec<_>) = (verdicts.iter_mut().zip(&screening.requests))
-        .filter(|(verdict, (.., may_go_directly))| !(*may_go_directly && verdict.is_permanent))
-        .map(|(verdict, &(id, ..))| (verdict, id))
+    let (indirect, lookups): (Vec<_>, Vec<_>) = verdicts
+        .iter_mut()
+        .zip(screening.questions())
+        .filter_map(|(verdict, it)| Some((verdict, it.request?)))
         .unzip();
-    for (verdict, block) in indirect.into_iter().zip(rpc.requested_at(decryption, lookups, &head).await?) {
+    for (verdict, block) in indirect.into_iter().zip(rpc.requested_at(contracts, lookups, &head).await?) {
         verdict.requested_at = (block != 0).then_some(block);
     }
     Ok(Verdicts { block: head.number, verdicts })
 }
 
-async fn fetch(gateway: Arc<Gateway>, mut fetch: Fetch) {
-    let call = AskValues(fetch.handles.clone());
-    let operator =
-        gateway.operators[fetch.operator].with_max_reply_bytes(call.0.len() * ProvedValue::MAX_BYTES);
-    let reply = operator.call_without_deadline(&call, FETCH_AGAIN_AFTER).await.unwrap_or_default();
-    counter!("veilpay_gateway_values_asked_total").increment(call.0.len() as u64);
-    counter!("veilpay_gateway_values_fetched_total").increment(reply.iter().flatten().count() as u64);
-    fetch.set_reply(reply);
-    let unknown = gateway.pool(|pool, _| pool.unknown_roots(&fetch));
-    let roots = gateway.rpc.recorded_roots(gateway.ctx.network.contracts.checkpoints, &unknown).await;
-    let roots = roots.unwrap_or_default();
-    gateway.pool(|pool, now_ms| pool.on_fetched(fetch, &roots, now_ms));
-}
-
 async fn submit(gateway: Arc<Gateway>, sender: Sender, batch: Batch, mut head: watch::Receiver<u64>) {
     let call =
         Decryption::submitCall { requests: batch.requests.iter().map(|signed| signed.to_abi()).collect() };
-    let pending = sender.send(Tx::call(gateway.ctx.network.contracts.decryption, &call).gas(batch.gas)).await;
-    let pending = match pending {
+    let sending = async {
+        let contracts = &gateway.ctx.network.contracts;
+        let newest = gateway.rpc.newest(contracts, Tag::Head).await?;
+        let gas = if newest == contracts.first() { batch.gas } else { batch.gas_with_two_executors() };
+        anyhow::Ok(sender.send(Tx::call(newest.decryption, &call).gas(gas)).await?)
+    };
+    let pending = match sending.await {
         Ok(pending) => pending,
         Err(error) => {
             warn!(%error, account = %sender.address(), "cannot submit requests");

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use lru::LruCache;
+use veilpay_chain::MAX_TX_GAS;
 use veilpay_fair::{FairQueue, TokenBucket};
 use veilpay_protocol::{Class, RequestId, SignedRequest};
 use veilpay_reads::Flow;
@@ -19,9 +20,14 @@ use crate::Settings;
 pub(crate) type Serial = u64;
 
 /// Upper bounds on what `Decryption.submit` uses.
-const BATCH_GAS: u64 = 40_000;
-const REQUEST_GAS: u64 = 50_000;
+const BATCH_GAS: u64 = 50_000;
+const REQUEST_GAS: u64 = 80_000;
 const HANDLE_GAS: u64 = 20_000;
+/// More for a handle of a table, whose kept steps may have to be searched.
+const TABLE_HANDLE_GAS: u64 = 50_000;
+/// More where the second executor asks the first.
+const FIRST_REQUEST_GAS: u64 = 40_000;
+const FIRST_HANDLE_GAS: u64 = 30_000;
 const GRANT_GAS: u64 = 10_000;
 /// For each handle in a grant's list, and for each time that it is compared with one of the request's.
 const LISTED_GAS: u64 = 1_400;
@@ -334,13 +340,23 @@ impl Relayer {
     }
 }
 
-/// `contracts/test/Gas.t.sol` holds the contract to this.
+impl Batch {
+    /// Its gas where the second executor has to ask the first about every handle.
+    pub fn gas_with_two_executors(&self) -> u64 {
+        let more =
+            |it: &SignedRequest| FIRST_REQUEST_GAS + FIRST_HANDLE_GAS * it.request.handles.len() as u64;
+        MAX_TX_GAS.min(self.gas + self.requests.iter().map(|it| more(it)).sum::<u64>())
+    }
+}
+
+/// `contracts/test/RequestGas.t.sol` holds the contract to this.
 fn gas_of(signed: &SignedRequest) -> u64 {
     let handles = signed.request.handles.len() as u64;
     let listed: u64 = signed.request.grants.iter().map(|list| list.len() as u64).sum();
     // The request's own list is searched like a grant's.
     REQUEST_GAS
         + HANDLE_GAS * handles
+        + TABLE_HANDLE_GAS * signed.request.handles.iter().filter(|it| it.table().is_some()).count() as u64
         + GRANT_GAS * signed.request.grants.len() as u64
         + LISTED_GAS * listed
         + COMPARISON_GAS * handles * (listed + handles)

@@ -15,8 +15,7 @@ pub struct Settings {
     /// Limbs of the covered requests held at once. A request counts as 32 more than it has. The other classes each
     /// have their [part](veilpay_protocol::Class::part_of) on top.
     pub open_limbs: u64,
-    /// Permanent grants, kept to save asking the ledger. A quarter as many marks are kept. Set it no higher than key
-    /// nodes do.
+    /// Permanent grants, kept to save asking the ledger. A quarter as many marks are kept.
     pub grants: u64,
 }
 

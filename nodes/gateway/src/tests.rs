@@ -7,23 +7,35 @@ use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tempfile::TempDir;
+use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::{JoinSet, yield_now};
 use tokio::{io::AsyncReadExt, net::TcpStream};
 use veilpay_chain::Rpc;
 use veilpay_node::{CancellationToken, Context, Limits, Server, http, identity_file, network_file};
-use veilpay_protocol::gateway::{DECRYPT_PATH, DecryptCall};
-use veilpay_protocol::stream::Shares;
-use veilpay_protocol::wire::Answer;
+use veilpay_protocol::gateway::{Ask, DECRYPT_PATH, DecryptCall, DirectReads, ProblemKind};
+use veilpay_protocol::permit::{Permit, Ticket};
+use veilpay_protocol::shares::Shares;
 use veilpay_protocol::{
-    Address, B256, Block, BlockId, ChainUpdate, Committee, Event, Grantor, Handle, Identity, KeyNodeInfo,
-    Network, OperatorInfo, PermanentGrant, Platform, Program, Request, Signature,
+    Address, B256, Block, BlockId, ChainUpdate, Class, Committee, Digest, Event, Grantor, Handle, Identity,
+    KeyNodeInfo, Network, OperatorInfo, PermanentGrant, Platform, Program, Read, Signature, SignedVotes,
+    Vote,
 };
 
-use crate::pool::Lane;
+use crate::pool::{Action, OperatorVotes};
+use crate::subscription::Subscription;
 use crate::{Gateway, Settings, api};
 
 /// It serves, but follows no ledger and opens no streams. Three of the four key nodes are a threshold.
 pub fn idle_gateway() -> (Arc<Gateway>, TempDir) {
+    let (gateway, _, folder) = gateway_with_actions();
+    (gateway, folder)
+}
+
+fn operator() -> Identity {
+    Identity::from_secret(&[2; 32]).unwrap()
+}
+
+fn gateway_with_actions() -> (Arc<Gateway>, UnboundedReceiver<Action>, TempDir) {
     let (folder, address) = (tempfile::tempdir().unwrap(), Address::with_last_byte);
     let key_node = |byte| KeyNodeInfo {
         address: address(byte),
@@ -33,7 +45,10 @@ pub fn idle_gateway() -> (Arc<Gateway>, TempDir) {
     let mut network = Network {
         chain_id: 1,
         ledger: "http://127.0.0.1:1".into(),
-        operators: Committee::new(1, vec![OperatorInfo { address: address(1), url: String::new() }]),
+        operators: Committee::new(
+            1,
+            vec![OperatorInfo { address: operator().address(), url: String::new() }],
+        ),
         key_nodes: Committee::new(3, (2..6).map(key_node).collect()),
         ..Network::default()
     };
@@ -44,7 +59,8 @@ pub fn idle_gateway() -> (Arc<Gateway>, TempDir) {
     fs::write(folder.path().join("node.toml"), config).unwrap();
     let ctx = Context::load(&folder.path().join("node.toml"), "gateway").unwrap();
     ctx.set_serving(true);
-    (Arc::new(Gateway::new(ctx, Rpc::new(&network.ledger).unwrap(), Settings::default()).0), folder)
+    let (gateway, actions) = Gateway::new(ctx, Rpc::new(&network.ledger).unwrap(), Settings::default(), 1);
+    (Arc::new(gateway), actions, folder)
 }
 
 async fn serve(router: axum::Router) -> String {
@@ -65,8 +81,43 @@ fn payslip(gateway: &Gateway) -> DecryptCall {
     ];
     let block = Block { number: 1, hash: B256::ZERO, parent: B256::ZERO, timestamp: 1, events };
     gateway.pool(|pool, now_ms| pool.on_chain(&ChainUpdate::Commit(Arc::new(block)), now_ms));
-    let request = Request::new(worker.address(), net.clone(), [1; 32].into(), 1000);
-    Request { grants: vec![net], ..request }.sign(&gateway.ctx.network, &worker).into()
+    let now_s = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    gateway.pool(|pool, _| pool.pass_time(now_s));
+    let (mut tickets, gateways) = Ticket::issue(&[3; 32], &[gateway.ctx.identity.address()]);
+    let (account, session_key) = (worker.address(), [1; 32].into());
+    let permit = Permit { account, session_key, app: Address::ZERO, expires_at: now_s + 3_000, gateways };
+    let (permit, ticket) = (permit.sign(&gateway.ctx.network, &worker), tickets.remove(0));
+    Ask::Direct(DirectReads { permit, ticket, reads: vec![Read::new(net)] }).into()
+}
+
+fn direct(call: &mut DecryptCall) -> &mut DirectReads {
+    let Ask::Direct(direct) = &mut call.ask else { unreachable!("every call here is direct") };
+    direct
+}
+
+async fn subscribe(
+    gateway: &Arc<Gateway>,
+    call: &DecryptCall,
+    host: u8,
+) -> Result<Subscription, ProblemKind> {
+    let reads = gateway.subscribe(call.clone(), [10, 0, 0, host].into()).await;
+    reads.map(|mut reads| reads.remove(0)).map_err(|problem| problem.error)
+}
+
+#[tokio::test]
+async fn a_permit_is_of_no_use_without_this_gateways_ticket_or_with_another_signer() {
+    let (gateway, _folder) = idle_gateway();
+    let honest = payslip(&gateway);
+    assert!(subscribe(&gateway, &honest, 1).await.is_ok());
+    let mut calls = [(); 4].map(|()| honest.clone());
+    direct(&mut calls[0]).ticket = Ticket::issue(&[3; 32], &[Address::ZERO]).0.remove(0);
+    let stolen = direct(&mut calls[1]);
+    stolen.permit = stolen.permit.permit.sign(&gateway.ctx.network, &operator());
+    direct(&mut calls[2]).reads.clear();
+    calls[3].skip = (0..4).collect();
+    for (call, kind) in calls.iter().zip([[ProblemKind::Forged; 2], [ProblemKind::Malformed; 2]].concat()) {
+        assert_eq!(subscribe(&gateway, call, 1).await.err(), Some(kind));
+    }
 }
 
 #[tokio::test]
@@ -74,9 +125,9 @@ async fn a_call_that_is_malformed_or_only_names_a_payslip_waits_for_a_turn_befor
     let (gateway, _folder) = idle_gateway();
     let (url, honest) = (serve(api::router(gateway.clone())).await + DECRYPT_PATH, payslip(&gateway));
     let mut forged = honest.clone();
-    forged.request.expiry += 1;
+    direct(&mut forged).permit.permit.expires_at += 1;
     for body in ["x".into(), serde_json::to_string(&forged).unwrap()] {
-        // The test has one thread, and so the gate has one turn.
+        // The test's gate has one turn.
         let taken = gateway.gate.reply_turn(1).await;
         let call = tokio::spawn(http::client().post(&url).body(body.clone()).send());
         while gateway.gate.waiting() == 0 {
@@ -93,12 +144,12 @@ async fn a_call_that_is_malformed_or_only_names_a_payslip_waits_for_a_turn_befor
 #[tokio::test]
 async fn thousands_of_copies_of_a_payslips_call_do_not_stand_ahead_of_a_caller_at_another_address() {
     const COPIES: usize = 2_000;
-    let (gateway, _folder) = idle_gateway();
+    let (gateway, mut actions, _folder) = gateway_with_actions();
     let (call, served) = (payslip(&gateway), Arc::new(AtomicUsize::new(0)));
     // Addresses are hashed at random, so one of the last two may share the copier's turns.
     let mut callers = Vec::new();
     for host in [1; COPIES].into_iter().chain([2, 3]) {
-        let mut subscription = gateway.subscribe(call.clone(), [10, 0, 0, host].into()).await.unwrap();
+        let mut subscription = subscribe(&gateway, &call, host).await.unwrap();
         let served = served.clone();
         // Each says how many others had the answer before it.
         callers.push(tokio::spawn(async move {
@@ -110,30 +161,32 @@ async fn thousands_of_copies_of_a_payslips_call_do_not_stand_ahead_of_a_caller_a
         yield_now().await;
     }
 
-    let (id, signature) = (call.request.id(&gateway.ctx.network), Signature(Default::default()));
-    let answer = Answer {
-        omitted: Vec::new(),
-        path: Default::default(),
-        epoch: 0,
-        block: 0,
-        ciphertexts: vec![vec![0; 64].into()],
-        sealed: vec![0; 100].into(),
-        signature,
-    };
+    let (network, ciphertext) = (&gateway.ctx.network, bytes::Bytes::from_static(&[0; 64]));
+    let vote =
+        Vote { handle: direct(&mut call.clone()).reads[0].handles[0], digest: Digest::of(&ciphertext) };
+    let votes =
+        OperatorVotes::check(network, 0, SignedVotes::sign(network, &operator(), vec![vote])).unwrap();
     gateway.pool(|pool, now_ms| {
         gateway.callers.hand_to(pool, now_ms);
-        for key_node in 0..4 {
-            pool.on_stream(key_node, Lane::Awaited, true);
-            pool.on_push(key_node, Lane::Awaited, Shares { credit: 1_000, ..Shares::default() }, now_ms);
-        }
-        pool.poll(now_ms);
-        for key_node in 0..4 {
-            assert_eq!(pool.next_message(key_node, Lane::Awaited).unwrap().add.len(), 1);
-            let answers = vec![(id, answer.clone())];
-            pool.on_push(key_node, Lane::Awaited, Shares { answers, ..Shares::default() }, now_ms);
-        }
-        pool.poll(now_ms);
+        pool.on_votes(Class::Awaited, &votes, now_ms);
+        pool.on_chain(&ChainUpdate::Finalize(BlockId { number: 1, hash: B256::ZERO }), now_ms);
     });
+    for _ in 0..2 {
+        gateway.pool(|pool, now_ms| pool.poll(now_ms));
+        while let Ok(action) = actions.try_recv() {
+            gateway.pool(|pool, now_ms| match action {
+                Action::Fetch(mut fetch) => {
+                    fetch.set_ciphertexts(vec![Some(ciphertext.clone())]);
+                    pool.on_fetched(fetch, &Default::default(), now_ms);
+                }
+                Action::Ask(call) => {
+                    let answers = vec![Ok(ciphertext.clone()); call.call.asks.len()];
+                    pool.on_shares(call, Some(Shares { answers, ..Shares::default() }), now_ms);
+                }
+                other => panic!("{other:?}"),
+            });
+        }
+    }
     let places = futures::future::try_join_all(callers).await.unwrap();
     let ahead = places[COPIES].min(places[COPIES + 1]);
     assert!(ahead < COPIES / 20, "it waited for {ahead} copies");
@@ -148,13 +201,13 @@ async fn a_call_comes_and_goes_while_the_pool_is_in_use() {
             gateway.callers.hand_to(pool, now_ms);
             pool.status(true, now_ms).open_requests
         };
-        let subscribe =
-            |call: &DecryptCall| gateway.subscribe(call.clone(), [10, 0, 0, 1].into()).now_or_never()?.ok();
+        let subscribe = |call: &DecryptCall| subscribe(&gateway, call, 1).now_or_never()?.ok();
         drop(subscribe(&call).unwrap());
         assert_eq!(open_requests(), 0, "it hung up before the pool heard of it");
 
         let [first, copy] = [(); 2].map(|()| subscribe(&call).unwrap());
-        let forged = DecryptCall { signature: Signature(Default::default()).into(), ..call.clone() };
+        let mut forged = call.clone();
+        direct(&mut forged).permit.signature = Signature::default();
         assert!(!first.is_copy() && copy.is_copy() && subscribe(&forged).is_none());
         drop(first);
         assert_eq!(open_requests(), 1);
@@ -196,7 +249,7 @@ async fn a_flood_of_other_reads_leaves_room_in_the_server_for_a_payslip_on_one_o
     tokio::spawn(server.run(api::router(gateway.clone()), CancellationToken::new()));
     let clients = [(); CONNECTIONS].map(|()| http::builder().http2_prior_knowledge().build().unwrap());
     let mut old_value = call.clone();
-    old_value.request.handles[0].0[0] += 1;
+    direct(&mut old_value).reads[0].handles[0].0[0] += 1;
 
     // The gateway has no time for any of them.
     let (_taken, mut flood, mut ended) = (gateway.gate.reply_turn(1).await, JoinSet::new(), 0);
@@ -221,7 +274,7 @@ async fn a_flood_of_other_reads_leaves_room_in_the_server_for_a_payslip_on_one_o
 async fn a_full_gate_that_may_have_missed_a_mark_has_its_caller_back_by_finality() {
     let (gateway, _folder) = idle_gateway();
     let (mut unmarked, address) = (payslip(&gateway), [10, 0, 0, 1].into());
-    unmarked.request.handles[0].0[0] += 1;
+    direct(&mut unmarked).reads[0].handles[0].0[0] += 1;
     let _taken = gateway.gate.reply_turn(1).await;
     let mut crowd = JoinSet::new();
     for _ in 0..2_000 {
@@ -245,12 +298,12 @@ async fn a_payslip_gets_a_stream_on_a_connection_that_other_reads_have_filled() 
     let server = Server::bind(([127, 0, 0, 1], 0).into())
         .await
         .unwrap()
-        .with_address_turns()
+        .with_address_turns(|| false)
         .with_max_streams(STREAMS as u32);
     let url = format!("http://{}{DECRYPT_PATH}", server.address());
     tokio::spawn(server.run(api::router(gateway.clone()), CancellationToken::new()));
     let (proxy, mut old_value) = (http::builder().http2_prior_knowledge().build().unwrap(), call.clone());
-    old_value.request.handles[0].0[0] += 1;
+    direct(&mut old_value).reads[0].handles[0].0[0] += 1;
     let _taken = gateway.gate.reply_turn(1).await;
     let _flood: JoinSet<_> = (0..STREAMS).map(|_| proxy.post(&url).json(&old_value).send()).collect();
     while gateway.gate.waiting() < STREAMS {

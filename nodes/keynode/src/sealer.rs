@@ -3,9 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use veilpay_cipher::{AnswerJob, Combiner, CryptoRngCore, Error, KeyShare, PublicKeys, Share, Subject};
-use veilpay_protocol::wire::{Answer, Claim, ClaimRefusal};
-use veilpay_protocol::{Fold, Handle, Identity, Network, Signature, plaintext_hash};
+use parking_lot::Mutex;
+use veilpay_cipher::{
+    AnswerJob, AnswerKey, Channel, Combiner, CryptoRngCore, Error, KeyShare, PublicKeys, Share, Subject,
+};
+use veilpay_protocol::permit::SignedAnswerKey;
+use veilpay_protocol::shares::{Claim, ClaimRefusal};
+use veilpay_protocol::{B256, Identity, Network, Signature, plaintext_hash};
+use veilpay_reads::{Generations, REMEMBERED_SESSIONS};
 
 use crate::Job;
 
@@ -14,6 +19,10 @@ pub struct Sealer {
     identity: Arc<Identity>,
     share: Arc<KeyShare>,
     combiner: Combiner,
+    answer_key: AnswerKey,
+    signed_key: SignedAnswerKey,
+    /// By session key.
+    channels: Mutex<Generations<B256, Channel>>,
 }
 
 impl Sealer {
@@ -23,65 +32,81 @@ impl Sealer {
         keys: &PublicKeys,
         share: impl Into<Arc<KeyShare>>,
     ) -> Result<Self, Error> {
-        let combiner = Combiner::new(keys, network.key_nodes.threshold)?;
-        Ok(Self { network, identity, share: share.into(), combiner })
+        let answer_key = AnswerKey::generate(&mut rand::rngs::OsRng);
+        Ok(Self {
+            combiner: Combiner::new(keys, network.key_nodes.threshold)?,
+            signed_key: SignedAnswerKey::sign(&network, &identity, answer_key.public_key()),
+            answer_key,
+            channels: Mutex::new(Generations::new(REMEMBERED_SESSIONS)),
+            network,
+            identity,
+            share: share.into(),
+        })
     }
 
-    /// Makes the signed, sealed answer to each request. Several at once are much cheaper than one by one.
+    /// The key under which it answers.
+    pub fn key(&self) -> SignedAnswerKey {
+        self.signed_key
+    }
+
+    /// Makes the sealed share for each read. Several at once are much cheaper than one by one.
     ///
-    /// A requester who gave a key that nothing can be sealed to gets an answer with no shares in it.
-    pub fn answer_all(&self, jobs: Vec<Job>, rng: &mut impl CryptoRngCore) -> Vec<Answer> {
-        let sealed = self.share.answer_all(&jobs.iter().map(for_the_cipher).collect::<Vec<_>>(), rng);
-        let answer = |(Job { request, block, ciphertexts, .. }, sealed): (Job, Result<Vec<u8>, Error>)| {
-            let sealed = sealed.inspect_err(
-                |error| tracing::debug!(request = %request.id, %error, "answering without shares"),
-            );
-            let (epoch, sealed) = (self.network.key_nodes.epoch, sealed.unwrap_or_default().into());
-            (request.id, Answer { epoch, block, ciphertexts, sealed, ..Answer::default() })
-        };
-        Answer::sign_all(&self.network, &self.identity, jobs.into_iter().zip(sealed).map(answer).collect())
+    /// A reader who gave a key that nothing can be sealed to gets an empty answer.
+    pub fn answer_all(&self, jobs: &[&Job], rng: &mut impl CryptoRngCore) -> Vec<Bytes> {
+        let channels = self.channels(jobs);
+        let sealable = jobs.iter().zip(&channels).filter_map(|(Job { id, ask }, channel)| {
+            let (values, fold) =
+                (ask.warrant.handles().iter().zip(&ask.values.ciphertexts), ask.warrant.fold());
+            let values = values.map(|(&handle, bytes)| (handle.0.0, &bytes[..], fold.limbs_of(handle)));
+            Some(AnswerJob { request_id: &id.0, channel: channel.as_ref()?, values: values.collect() })
+        });
+        let mut sealed = self.share.answer_all(&Vec::from_iter(sealable), rng).into_iter();
+        let answer = |channel: &Option<Channel>| channel.as_ref().and_then(|_| sealed.next()?.ok());
+        channels.iter().map(answer).map(|sealed| sealed.unwrap_or_default().into()).collect()
     }
 
     /// Signs the claimed values if the claim's shares show them. It never searches for a value.
+    /// `job` must be that of the claim's request.
     pub fn attest(&self, job: &Job, claim: &Claim) -> Result<Vec<Signature>, ClaimRefusal> {
-        let handles = &job.request.handles;
+        let handles = job.ask.warrant.handles();
         let is_well_formed =
-            claim.values.len() == handles.len() && claim.shares.len() <= self.network.key_nodes.len();
+            claim.plaintexts.len() == handles.len() && claim.shares.len() <= self.network.key_nodes.len();
         if !is_well_formed || self.shows(job, claim) != Ok(true) {
             return Err(ClaimRefusal::Wrong);
         }
         let sign = |(&handle, &value)| {
             self.identity.sign(plaintext_hash(&self.network, claim.verifier, handle, value))
         };
-        Ok(handles.iter().zip(&claim.values).map(sign).collect())
+        Ok(handles.iter().zip(&claim.plaintexts).map(sign).collect())
     }
 
-    fn shows(&self, Job { request, ciphertexts, .. }: &Job, claim: &Claim) -> Result<bool, Error> {
-        let subjects = request
-            .handles
-            .iter()
-            .zip(ciphertexts)
-            .map(|(&handle, bytes)| subject(handle, request.fold, bytes));
+    fn shows(&self, Job { id, ask }: &Job, claim: &Claim) -> Result<bool, Error> {
+        let subjects = (ask.warrant.handles().iter().zip(&ask.values.ciphertexts))
+            .map(|(&handle, bytes)| Subject::new(handle.0.0, bytes, ask.warrant.fold().limbs_of(handle)));
         let subjects = subjects.collect::<Result<Vec<_>, _>>()?;
         let share = |(key_node, opened): &(u8, Bytes)| Share { key_node: *key_node, bytes: opened.to_vec() };
         let shares: Vec<Share> = claim.shares.iter().map(share).collect();
-        let plaintexts = self.combiner.combine(&request.id.0, &subjects, &shares)?;
-        Ok(plaintexts.len() == claim.values.len()
-            && plaintexts.iter().zip(&claim.values).all(|(plaintext, &value)| plaintext.is(value)))
+        let plaintexts = self.combiner.combine(&id.0, &subjects, &shares)?;
+        Ok(plaintexts.len() == claim.plaintexts.len()
+            && plaintexts.iter().zip(&claim.plaintexts).all(|(plaintext, &value)| plaintext.is(value)))
     }
-}
 
-fn for_the_cipher(Job { request, ciphertexts, .. }: &Job) -> AnswerJob<'_> {
-    let values = request.handles.iter().zip(ciphertexts);
-    AnswerJob {
-        request_id: &request.id.0,
-        reader_key: &request.public_key.0,
-        values: values
-            .map(|(&handle, bytes)| (handle.0.0, &bytes[..], request.fold.limbs_of(handle)))
-            .collect(),
+    fn channels(&self, jobs: &[&Job]) -> Vec<Option<Channel>> {
+        let keys: Vec<_> = jobs.iter().map(|job| job.ask.warrant.session_key()).collect();
+        let mut channels: Vec<_> = {
+            let known = self.channels.lock();
+            keys.iter().map(|key| known.get(key).cloned()).collect()
+        };
+        let mut new: Vec<_> =
+            keys.iter().zip(&channels).filter(|(_, it)| it.is_none()).map(|it| it.0.0).collect();
+        new.sort_unstable();
+        new.dedup();
+        let agreed = self.answer_key.channels(&new);
+        let mut known = self.channels.lock();
+        for (key, channel) in keys.iter().zip(&mut channels).filter(|(_, it)| it.is_none()) {
+            *channel = new.binary_search(&key.0).ok().and_then(|at| agreed[at].clone());
+            channel.iter().for_each(|channel| _ = known.insert(*key, channel.clone()));
+        }
+        channels
     }
-}
-
-fn subject(handle: Handle, fold: Fold, ciphertext: &[u8]) -> Result<Subject, Error> {
-    Subject::new(handle.0.0, ciphertext, fold.limbs_of(handle))
 }

@@ -18,9 +18,9 @@ use veilpay_scheduler::{Archive, Stage};
 
 use crate::{Operator, Status, catch_up, command::Command, streams};
 
-/// Some seconds of direct reads, for each of which every key node wants a vote.
+/// Some seconds of direct reads, for each of which several gateways may want a vote.
 pub const KEPT_DIGESTS: usize = 1 << 16;
-/// A key node that lags by less than this finds what the others asked for, and so catches up with them.
+/// A gateway that is called later than another by less than this finds what that one asked for.
 pub const DIGEST_LIFETIME: Duration = Duration::from_secs(30);
 const MAX_ENDORSEMENTS: usize = 256;
 /// What is computed is also read. So the allowances for reads are for so many slots, and grow with them up to a core.
@@ -35,7 +35,8 @@ pub fn router(operator: Arc<Operator>, slots: usize) -> Router {
     let for_copying = 100 / (operator.peers.len() as u32 - 1).max(1);
     let lookups = TimeShare::new("lookups", 4, move |seat| match seat {
         Some(Seat::Operator(_)) => for_copying,
-        Some(Seat::KeyNode(_) | Seat::Gateway(_)) | None => 2,
+        Some(Seat::Gateway(_)) => 25 * scale,
+        Some(Seat::KeyNode(_)) | None => 2,
     });
     let checkpoints = TimeShare::new("checkpoints", 2, |_| 2);
     // These wait for the coordinator, whose own time is not measured.

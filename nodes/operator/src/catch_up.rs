@@ -17,7 +17,7 @@ use veilpay_protocol::{
 };
 use veilpay_scheduler::{Engine, OfferedOperands, OldBlock, StartSurvey};
 
-use crate::{Operator, checkpoints::final_roots, command::Command, store::Store};
+use crate::{Operator, checkpoints::final_roots, command::Command, read_ahead::ReadAhead, store::Store};
 
 const POLL: Duration = Duration::from_millis(100);
 /// A silent peer can add this much to a start.
@@ -112,13 +112,19 @@ pub async fn fetch_operands(operator: Arc<Operator>, peer: usize, call: AskOpera
 pub async fn read_history(operator: &Operator) -> Infallible {
     let Operator { rpc, ctx, .. } = operator;
     let (mut failing_since, mut has_warned, mut missed) = (None, false, None);
+    let mut ahead = ReadAhead::default();
     loop {
         let wanted = operator.ask(Command::WantedBlocks).await.unwrap_or_default();
         if wanted.is_empty() || operator.store.is_congested() {
             sleep(POLL).await;
             continue;
         }
-        let read = |&number| rpc.final_block(number, ctx.network.contracts, operator.scope());
+        ahead.cover(rpc, &wanted).await;
+        let (contracts, scope) = (ctx.network.contracts, operator.scope());
+        let read = async |&number| match ahead.get(number) {
+            Some(header) => Ok(rpc.decode_block(header, contracts, scope).await?.0),
+            None => rpc.final_block(number, contracts, scope).await,
+        };
         let outcomes = join_all(wanted.iter().map(read)).await;
         let Err(error) = &outcomes[0] else {
             (failing_since, has_warned) = (None, false);

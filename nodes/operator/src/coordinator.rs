@@ -80,7 +80,8 @@ impl Coordinator {
         let own = SETTLED.get(&operator.store, ())?;
         let last_final = check_last_final(&operator, LAST_FINAL.get(&operator.store, ())?).await?;
         let (settled, capacity) = (own.map_or(0, |block| block.number), settings.capacity(settings.slots));
-        let mut engine = Engine::new(operator.store.clone(), settled, capacity, Policy::default())?;
+        let policy = Policy { has_two_executors: network.contracts.second.is_some(), ..Policy::default() };
+        let mut engine = Engine::new(operator.store.clone(), settled, capacity, policy)?;
         let start = choose_start(&operator, &mut engine, own).await?;
         *operator.recording.lock() = Recording::new(network, operator.index, start);
         operator.status.lock().recorded_through = settled;
@@ -178,13 +179,13 @@ impl Coordinator {
             _ = self.results.send(results);
         }
         for subscriptions in self.operator.subscriptions.iter() {
-            let (demand, of_stragglers) = {
+            let demand = {
                 let mut subscriptions = subscriptions.lock();
                 subscriptions.on_block(promoted.iter().copied());
-                (subscriptions.take_demand(), subscriptions.take_stragglers_demand())
+                subscriptions.take_demand()
             };
-            self.engine.demand(&demand);
-            self.engine.demand_for_stragglers(&of_stragglers);
+            self.engine.demand(&demand.of_readers);
+            self.engine.demand_for_stragglers(&demand.of_stragglers);
         }
     }
 

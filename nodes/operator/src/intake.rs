@@ -84,7 +84,7 @@ impl Intake {
 
 /// Does all that a block needs and that needs no engine.
 fn prepare(operator: &Operator, block: &Block, costs: Costs) -> io::Result<Plan> {
-    let listed = Listed::of(block);
-    operator.subscriptions.iter().for_each(|subscriptions| subscriptions.lock().expect(&listed));
+    let (listed, is_new) = (Listed::of(block), operator.ctx.is_serving());
+    operator.subscriptions.iter().for_each(|subscriptions| subscriptions.lock().expect(&listed, is_new));
     Plan::new(block, costs, &Policy::default(), &operator.store)
 }

@@ -5,7 +5,7 @@
 //! ```text
 //! ledger -> coordinator <-> workers (threads, or processes over NATS)
 //!             |    |
-//!           store  subscriptions -> streams -> key nodes
+//!           store  subscriptions -> streams -> gateways, key nodes
 //!             ^
 //!   adopter, catch_up <- peers -> recorder -> ledger
 //! ```
@@ -18,12 +18,14 @@ mod command;
 mod coordinator;
 mod intake;
 mod memo;
+mod read_ahead;
 mod recorder;
 mod repair;
 mod settings;
 mod status;
 mod store;
 mod streams;
+mod succession;
 #[cfg(all(test, target_os = "linux"))]
 mod tests;
 mod workers;
@@ -167,7 +169,7 @@ async fn run_on_store(mut ctx: Context, integrity: &Integrity) -> Result<()> {
         index,
         rpc,
         peers: ctx.operators(),
-        subscriptions: PerClass::new(|class| Mutex::new(Subscriptions::new(&ctx.network, class))),
+        subscriptions: PerClass::new(|class| Mutex::new(Subscriptions::new(class, settings.slots as u64))),
         digests: Memo::new(api::DIGEST_LIFETIME, api::KEPT_DIGESTS, |_| 1),
         recording: Mutex::new(Recording::new(&ctx.network, index, None)),
         surveyed: AtomicU64::new(0),
@@ -253,7 +255,7 @@ async fn coordinate(
     settings: Settings,
     inbox: mpsc::Receiver<Command>,
 ) -> Result<()> {
-    wait_until_verified(&operator.rpc, &operator.ctx.network).await?;
+    wait_until_verified(&operator.rpc, || operator.ctx.sitting()).await?;
     let public_keys = await_key(&operator).await;
     let coordinator = Coordinator::new(operator, settings, public_keys, inbox).await?;
     let runtime = tokio::runtime::Handle::current();

@@ -7,9 +7,9 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{MissedTickBehavior, interval, sleep};
 use veilpay_chain::{MAX_TX_GAS, SendError, Sender, Tag, Tx, Watcher};
 use veilpay_node::whole_file;
-use veilpay_protocol::{abi::Checkpoints, checkpoint::Endorsement, wire::AskEndorsements};
+use veilpay_protocol::{Network, abi::Checkpoints, checkpoint::Endorsement, wire::AskEndorsements};
 
-use crate::Operator;
+use crate::{Operator, succession};
 
 const POLL: Duration = Duration::from_millis(100);
 /// After a call to a peer that had nothing useful to give.
@@ -25,7 +25,7 @@ const GAS_PER_SIGNATURE: u64 = 20_000;
 pub async fn run(operator: &Operator) -> Infallible {
     // Each peer has its own loop, so that a silent one holds up nobody.
     let gathering = join_all((0..operator.peers.len()).map(|peer| gather(operator, peer)));
-    join(gathering, submit(operator)).await.1
+    join(gathering, transact(operator)).await.1
 }
 
 async fn gather(operator: &Operator, peer: usize) -> Infallible {
@@ -44,7 +44,8 @@ async fn gather(operator: &Operator, peer: usize) -> Infallible {
 
 async fn ask(operator: &Operator, peer: usize, call: AskEndorsements) {
     let given = operator.peers[peer].call_without_deadline(&call, PATIENCE).await.unwrap_or_default();
-    let is_signed = |endorsement: &Endorsement| endorsement.endorser(&operator.ctx.network) == Some(peer);
+    let sitting = operator.ctx.sitting();
+    let is_signed = |endorsement: &Endorsement| endorsement.endorser(&sitting) == Some(peer);
     let signed = given.into_iter().take(call.0.len()).take_while(is_signed);
     let useful = signed.filter(|&endorsement| operator.recording.lock().endorsed(peer, endorsement));
     if useful.count() == 0 {
@@ -53,8 +54,8 @@ async fn ask(operator: &Operator, peer: usize, call: AskEndorsements) {
     operator.recording.lock().end_call(peer, &call.0);
 }
 
-async fn submit(operator: &Operator) -> Infallible {
-    let network = &operator.ctx.network;
+/// All of the operator's transactions have one sender, which keeps its nonces.
+async fn transact(operator: &Operator) -> Infallible {
     let watcher = loop {
         match Watcher::start(operator.rpc.clone()).await {
             Ok(watcher) => break watcher,
@@ -62,11 +63,16 @@ async fn submit(operator: &Operator) -> Infallible {
         }
     };
     let sender = Sender::new(&watcher, operator.ctx.identity.clone());
+    join(succession::run(operator, &sender), submit(operator, &sender)).await.1
+}
+
+async fn submit(operator: &Operator, sender: &Sender) -> Infallible {
+    let mut network = operator.ctx.network.clone();
     let (gas_each, most) = gas_and_count(network.operators.threshold);
     let (mut unincluded, mut last_nonce) = (0_u64, 0);
     loop {
         sleep(POLL).await;
-        keep_evidence(operator);
+        keep_evidence(operator, &network);
         // The two processes have one account, and would take each other's nonces.
         if operator.status.lock().is_standby {
             continue;
@@ -79,7 +85,12 @@ async fn submit(operator: &Operator) -> Infallible {
             sleep(BACK_OFF).await;
             continue;
         }
-        let checkpoints = operator.recording.lock().take_submissions(network, most);
+        let former = std::mem::replace(&mut network, operator.ctx.sitting());
+        for seat in former.reseated(&network) {
+            operator.recording.lock().reseat(seat);
+            operator.status.lock().disagreements.remove(&seat);
+        }
+        let checkpoints = operator.recording.lock().take_submissions(&network, most);
         let mut call = Checkpoints::recordCall { checkpoints };
         while let count @ 1.. = call.checkpoints.len() {
             let record = Tx::call(network.contracts.checkpoints, &call).gas(gas_each * count as u64);
@@ -99,14 +110,14 @@ fn gas_and_count(quorum: usize) -> (u64, usize) {
 }
 
 /// One signed wrong checkpoint is enough to convict, so only each operator's first is written down.
-fn keep_evidence(operator: &Operator) {
+fn keep_evidence(operator: &Operator, network: &Network) {
     let evidence = operator.recording.lock().take_evidence();
     for (liar, endorsement) in evidence {
         let count =
             *operator.status.lock().disagreements.entry(liar).and_modify(|count| *count += 1).or_insert(1);
         if count == 1 {
             // By address, since another may have that seat later.
-            let address = operator.ctx.network.operators[liar].address;
+            let address = network.operators[liar].address;
             let path = operator.ctx.data_dir.join(format!("evidence-operator-{address}.json"));
             tracing::warn!(liar, batch = %endorsement.batch, evidence = %path.display(), "a wrong checkpoint was signed");
             let json = serde_json::json!(endorsement).to_string();

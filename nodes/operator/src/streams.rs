@@ -1,35 +1,33 @@
-//! The streams on which key nodes wait for this operator's votes, and fetch its ciphertexts.
+//! The streams on which gateways wait for this operator's votes, and key nodes get those on marked values.
 
 use std::{io, sync::Arc, time::Duration, time::Instant};
 
 use axum::Router;
-use bytes::Bytes;
 use tokio::sync::broadcast;
 use tokio::time::{MissedTickBehavior, interval};
 use veilpay_node::{Account, Refusal, Subscriber, Subscribers, TimeShare};
-use veilpay_protocol::{
-    Class, Digest, Handle, PerClass, Seat, SignedVotes, Vote,
-    stream::{Results, WantResults},
-};
+use veilpay_protocol::{Class, Digest, Handle, PerClass, Seat, SignedVotes, Vote, stream::WantResults};
 use veilpay_scheduler::{MustClose, SubscriptionId};
 
 use crate::Operator;
 
 /// Each batch costs a signature here and a check of it there, so new results are sent no more often than this.
 const BATCH_EVERY: Duration = Duration::from_millis(100);
-/// A stream that falls this many rounds behind is closed. Its key node then asks anew for what it lacks.
+/// A stream that falls this many rounds behind is closed. Gateways bring its key node what that has missed.
 const MAX_ROUNDS_BEHIND: usize = 256;
 const STREAMS_OF_STRANGERS: usize = 16;
+/// Several processes may serve in one gateway's name.
+const STREAMS_OF_A_GATEWAY: usize = 4;
 
 /// The lists that were signed at one tick. With none, it only says that some subscribers have votes of their own.
 type Round = Arc<[SignedVotes]>;
 
-/// Each class has its own threads and accounts, so a key node that has overdrawn one is still served the others.
+/// Each class has its own threads and accounts, so a gateway that has overdrawn one is still served the others.
 pub fn router(operator: Arc<Operator>, scale: u32) -> Router {
     let shares = PerClass::new(|class| {
         TimeShare::new(class.name(), 1 + scale as usize, move |seat| match (class, seat) {
-            (Class::Awaited, Some(Seat::KeyNode(_))) => 3 * scale,
-            (Class::Covered, Some(Seat::KeyNode(_))) => 8 * scale,
+            (Class::Awaited, Some(Seat::Gateway(_))) => 10 * scale,
+            (Class::Covered, Some(Seat::Gateway(_))) => 25 * scale,
             _ => 1,
         })
     });
@@ -40,7 +38,11 @@ pub fn router(operator: Arc<Operator>, scale: u32) -> Router {
     });
     // An operator that is catching up takes streams too, so that it knows what to start on. It sends nothing.
     Subscribers::router(
-        |seat| if seat.is_some() { 1 } else { STREAMS_OF_STRANGERS },
+        |seat| match seat {
+            Some(Seat::Gateway(_)) => STREAMS_OF_A_GATEWAY,
+            Some(_) => 1,
+            None => STREAMS_OF_STRANGERS,
+        },
         move || Ok(operator.clone()),
         move |operator, subscriber: Subscriber<_>| {
             let account = shares[subscriber.class].account(subscriber.caller);
@@ -75,38 +77,23 @@ async fn serve(
     subscriber: Subscriber<WantResults>,
 ) {
     let Subscriber { caller, class, outbox, mut inbox, replaced } = subscriber;
-    let key_node = if let Some(Seat::KeyNode(index)) = caller.seat() { Some(index) } else { None };
-    let opening = operator.clone();
-    let open = move || Ok(opening.subscriptions[class].lock().open(key_node));
-    // A key node's new stream clears out its old one, at its own expense. No socket may wait for that unbounded.
-    let opened = match key_node {
-        Some(_) => replaced.run_until_cancelled(account.run(open)).await,
-        None => Some(open()),
-    };
-    let Some(Ok(Some(id))) = opened else { return };
-    let stream = Stream { operator, class, id };
-
+    // A caller that is overdrawn must not pile up streams that wait to be closed at its expense.
+    let Some(Ok(())) = replaced.run_until_cancelled(account.run(|| Ok(()))).await else { return };
+    let id = operator.subscriptions[class].lock().open(caller.seat());
+    let (stream, is_key_node) =
+        (Stream { operator, class, id }, matches!(caller.seat(), Some(Seat::KeyNode(_))));
     let answer = async {
         loop {
-            let (taking_in, fetching) = (stream.clone(), stream.operator.clone());
-            let (votes, fetch) = inbox.recv_metered(&account, move |wants| taking_in.take_in(wants)).await?;
-            if let Some(votes) = votes {
+            let taking_in = stream.clone();
+            if let Some(votes) = inbox.recv_metered(&account, move |wants| taking_in.take_in(wants)).await? {
                 outbox.send(votes).await.then_some(())?;
-            }
-            if !fetch.is_empty() {
-                let size_bytes = |found: &Result<Vec<(_, Bytes)>, _>| {
-                    found.iter().flatten().map(|(_, bytes)| bytes.len()).sum()
-                };
-                let found =
-                    account.run_moving(move || ciphertexts(&fetching, fetch), size_bytes).await.ok()?;
-                outbox.send(Results::Ciphertexts(found)).await.then_some(())?;
             }
         }
     };
     let push = async {
         loop {
-            for list in rounds.recv().await.ok()?.iter().filter(|_| key_node.is_some()) {
-                outbox.send(Results::Votes(list.clone())).await.then_some(())?;
+            for list in rounds.recv().await.ok()?.iter().filter(|_| is_key_node) {
+                outbox.send(list.clone()).await.then_some(())?;
             }
             outbox.fill(|| stream.next_votes());
         }
@@ -132,13 +119,12 @@ struct Stream {
 }
 
 impl Stream {
-    /// Returns the votes that can go at once, and what is to be fetched.
-    fn take_in(&self, wants: WantResults) -> Result<(Option<Results>, Vec<Handle>), Refusal> {
+    /// Returns the votes that can go at once.
+    fn take_in(&self, wants: WantResults) -> Result<Option<SignedVotes>, Refusal> {
         let subscriptions = &self.operator.subscriptions[self.class];
         // The store is read only afterwards, so a result that comes in between is found one way or the other.
-        let changed = subscriptions.lock().change(self.id, &wants);
-        let unknown = changed
-            .map_err(|MustClose| Refusal::bad_call("the stream wants too much, or has been replaced"))?;
+        let changed = subscriptions.lock().change(self.id, wants);
+        let unknown = changed.map_err(|MustClose| Refusal::bad_call("the stream wants too much"))?;
         // Other streams rely on this look-up, and would wait for ever if the operator carried on without it.
         let computed = votes(&self.operator, &unknown).map_err(|error| {
             let refusal = Refusal::unavailable(&error);
@@ -146,14 +132,14 @@ impl Stream {
             refusal
         })?;
         subscriptions.lock().on_computed(&computed);
-        Ok((if computed.is_empty() { None } else { self.next_votes() }, wants.fetch))
+        Ok(if computed.is_empty() { None } else { self.next_votes() })
     }
 
-    fn next_votes(&self) -> Option<Results> {
+    fn next_votes(&self) -> Option<SignedVotes> {
         let Operator { ctx, subscriptions, .. } = &*self.operator;
         let votes = ctx.is_serving().then(|| subscriptions[self.class].lock().next_votes(self.id))??;
         self.operator.status.lock().note_push();
-        Some(Results::Votes(SignedVotes::sign(&ctx.network, &ctx.identity, votes)))
+        Some(SignedVotes::sign(&ctx.network, &ctx.identity, votes))
     }
 }
 
@@ -165,13 +151,4 @@ pub fn votes(operator: &Operator, handles: &[Handle]) -> io::Result<Vec<Vote>> {
         votes.extend(operator.digests.get(handle, now, read)?.map(|digest| Vote { handle, digest }));
     }
     Ok(votes)
-}
-
-fn ciphertexts(operator: &Operator, handles: Vec<Handle>) -> Result<Vec<(Handle, Bytes)>, Refusal> {
-    let mut found = Vec::new();
-    for handle in handles.into_iter().filter(|_| operator.ctx.is_serving()) {
-        found
-            .extend(operator.store.value(handle).map_err(Refusal::unavailable)?.map(|bytes| (handle, bytes)));
-    }
-    Ok(found)
 }

@@ -59,7 +59,7 @@ async fn a_streams_read_that_fails_stops_the_operator_with_an_error_and_costs_no
             }
         };
         fs::write(log, "").unwrap();
-        outbox.send(WantResults { add: vec![handle], ..WantResults::default() }).await;
+        outbox.send(WantResults { add: vec![vec![handle]], ..WantResults::default() }).await;
         sleep(PATIENCE).await;
         shutdown.cancel();
     });

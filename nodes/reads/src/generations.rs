@@ -30,6 +30,11 @@ impl<K: Hash + Eq, V> Generations<K, V> {
         self.newest_first.iter_mut().find_map(|table| table.get_mut(key))
     }
 
+    /// In no order.
+    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut V> {
+        self.newest_first.iter_mut().flat_map(|table| table.values_mut())
+    }
+
     /// Takes an entry out before its time.
     pub fn remove(&mut self, key: &K) -> Option<V> {
         self.newest_first.iter_mut().find_map(|table| table.remove(key))

@@ -8,14 +8,17 @@ use std::sync::Arc;
 
 use lru::LruCache;
 use parking_lot::Mutex;
-use veilpay_protocol::{ANYONE, Block, Class, Digest, Grantor, Handle, Request, RequestId, Requested, Tier};
+use veilpay_protocol::{Address, Block, Class, Digest, Grantor, Handle, RequestId, Requested, Tier};
 
 use crate::grants::{GrantKeys, grant_key};
+use crate::tables::RecentTables;
 
 /// A person may lose a reply or reload a page. A script that reads one payslip for ever is not waiting for it.
 const READS_OF_A_MARK: usize = 4;
 /// A request on the ledger can take as much memory as twenty grants.
 const MAX_REQUESTS: u64 = 1 << 16;
+/// In a table of five. Larger ones take less.
+const BYTES_PER_ROW: usize = 200;
 
 /// A request that `block` allows, if that block becomes final.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,20 +27,13 @@ pub struct Allowed {
     pub block: u64,
 }
 
-impl Allowed {
-    /// A request that rests on permanent grants alone. `grantors` has one for each handle.
-    pub fn directly(id: RequestId, request: &Request, grantors: Vec<Grantor>, block: u64) -> Self {
-        let Request { reader, public_key, fold, .. } = *request;
-        let handles = request.handles.clone();
-        let request = Requested { id, reader, public_key, is_public: false, handles, grantors, fold };
-        Self { request: Arc::new(request), block }
-    }
-
-    /// A request for public values that `block` holds.
-    pub fn publicly(id: RequestId, request: &Request, grantors: Vec<Grantor>, block: u64) -> Self {
-        let request = Arc::unwrap_or_clone(Self::directly(id, request, grantors, block).request);
-        Self { request: Arc::new(Requested { is_public: true, ..request }), block }
-    }
+/// Permanent grants on all of a read's handles.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Granted {
+    /// One for each handle.
+    pub grantors: Vec<Grantor>,
+    /// The first at which they all hold.
+    pub block: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -49,8 +45,9 @@ struct Grant {
 
 #[derive(Debug)]
 pub struct LedgerIndex {
-    /// These two by whether the grantors have a quota, so that junk pushes out only junk.
+    /// These three by whether the grantors have a quota, so that junk pushes out only junk.
     grants: [LruCache<Digest, Grant>; 2],
+    tables: [RecentTables; 2],
     requests: [LruCache<RequestId, Allowed>; 2],
     marks: Marks,
 }
@@ -77,11 +74,12 @@ impl Marks {
 }
 
 impl LedgerIndex {
-    /// It holds `capacity` grants, and up to a quarter as many requests.
+    /// It holds `capacity` lists, about as many rows of tables, and up to a quarter as many requests.
     pub fn new(capacity: u64, marks: u64) -> Self {
         let by_quota = [Class::BestEffort, Class::Covered].map(|class| class.part_of(capacity));
         Self {
             grants: by_quota.map(cache),
+            tables: by_quota.map(|capacity| RecentTables::new(capacity as usize * BYTES_PER_ROW)),
             requests: by_quota.map(|capacity| cache((capacity / 4).min(MAX_REQUESTS))),
             marks: Marks(Arc::new(Mutex::new(cache(marks)))),
         }
@@ -92,6 +90,9 @@ impl LedgerIndex {
         for grant in block.permanent_grants() {
             let known = Grant { block: block.number, grantor: grant.grantor };
             self.insert(grant_key(grant.reader, &grant.handles), known);
+        }
+        for table in block.tables() {
+            self.tables[usize::from(table.grantor.has_quota)].learn(block.number, table);
         }
         for request in block.requests() {
             let allowed = Allowed { request: Arc::new(request.clone()), block: block.number };
@@ -115,7 +116,9 @@ impl LedgerIndex {
             covered.flat_map(|it| &it.awaited).all(|&handle| add_as_oldest(&mut marks, handle, mark()));
         let mut of_payslips = (block.permanent_grants())
             .filter(|grant| grant.grantor.has_quota && grant.handles.iter().any(|it| marks.contains(it)));
+        let mut tables = block.tables().filter(|it| it.grantor.has_quota && !it.marked.is_zero());
         has_room
+            & tables.all(|it| self.tables[1].add_as_oldest(block.number, it))
             & of_payslips.all(|grant| {
                 let known = Grant { block: block.number, grantor: grant.grantor };
                 add_as_oldest(grants, grant_key(grant.reader, &grant.handles), known)
@@ -131,6 +134,9 @@ impl LedgerIndex {
                 grants.pop(&key);
             }
         }
+        for table in block.tables() {
+            self.tables[usize::from(table.grantor.has_quota)].revert(block.number, table.table.id());
+        }
         for request in block.requests() {
             self.requests[usize::from(has_quota(request))].pop(&request.id);
         }
@@ -138,29 +144,30 @@ impl LedgerIndex {
 
     /// Keeps what the ledger said of a direct request at a final block. It does not say which list allowed a
     /// handle, so each is kept as a list of its own.
-    pub fn confirm(&mut self, Allowed { request, block }: &Allowed) {
-        for (&handle, &grantor) in request.handles.iter().zip(&request.grantors) {
-            self.insert(grant_key(request.reader, &[handle]), Grant { block: *block, grantor });
+    pub fn confirm(&mut self, reader: Address, handles: &[Handle], grantors: &[Grantor], block: u64) {
+        for (&handle, &grantor) in handles.iter().zip(grantors) {
+            self.insert(grant_key(reader, &[handle]), Grant { block, grantor });
         }
     }
 
-    /// The request as of the first block at which known permanent grants cover all its handles.
-    pub fn granted(&mut self, id: RequestId, request: &Request, keys: &GrantKeys) -> Option<Allowed> {
-        // Everyone has that reader's key, so the ledger lets it read only public values, whatever it was granted.
-        if request.reader == ANYONE {
-            return None;
-        }
+    /// `None` unless known permanent grants cover all the handles.
+    pub fn granted(&mut self, keys: &GrantKeys) -> Option<Granted> {
         let mut found = Vec::new();
-        for (key, covered) in &keys.0 {
-            found.extend(self.grants.iter_mut().filter_map(|grants| Some((*grants.get(key)?, covered))));
+        for (key, covered) in &keys.keys {
+            found.extend(self.grants.iter_mut().filter_map(|grants| Some((*grants.get(key)?, *covered))));
+        }
+        for (at, &handle) in keys.handles.iter().enumerate() {
+            let known = self.tables.iter_mut().filter_map(|tables| tables.get(handle.table()?));
+            let allowing = known.filter(|(_, table)| keys.is_allowed_by(table, handle));
+            found.extend(allowing.map(|(block, table)| (Grant { block, grantor: table.grantor }, 1 << at)));
         }
         let earliest = |at| {
             let covering = found.iter().filter(|(_, covered)| *covered >> at & 1 == 1);
             covering.map(|&(grant, _)| grant).min_by_key(|grant| grant.block)
         };
-        let each: Vec<Grant> = (0..request.handles.len()).map(earliest).collect::<Option<_>>()?;
+        let each: Vec<Grant> = (0..keys.handles.len()).map(earliest).collect::<Option<_>>()?;
         let block = each.iter().map(|grant| grant.block).max()?;
-        Some(Allowed::directly(id, request, each.iter().map(|grant| grant.grantor).collect(), block))
+        Some(Granted { grantors: each.iter().map(|grant| grant.grantor).collect(), block })
     }
 
     /// The request, if a known block holds it.
@@ -172,10 +179,6 @@ impl LedgerIndex {
         self.marks.clone()
     }
 
-    pub fn are_marked(&self, handles: &[Handle]) -> bool {
-        handles.iter().all(|handle| self.marks.0.lock().contains(handle))
-    }
-
     /// The timestamp of the oldest mark on any of these handles.
     pub fn marked_at(&self, handles: &[Handle]) -> Option<u64> {
         let marks = self.marks.0.lock();
@@ -185,7 +188,7 @@ impl LedgerIndex {
     /// The one definition of a request's class. Asking again gives the same, however much later.
     pub fn class_of(&self, request: &Requested) -> Class {
         let is_among_first =
-            |Mark { reads, .. }: &Mark| reads.len() < READS_OF_A_MARK || reads.contains(&tag(request));
+            |Mark { reads, .. }: &Mark| reads.len() < READS_OF_A_MARK || reads.contains(&tag(request.id));
         if !has_quota(request) {
             Class::BestEffort
         } else if !request.is_public
@@ -204,9 +207,18 @@ impl LedgerIndex {
     pub fn count_read(&mut self, request: &Requested) {
         let mut marks = self.marks.0.lock();
         for handle in &request.handles {
-            if let Some(mark) = marks.get_mut(handle).filter(|mark| !mark.reads.contains(&tag(request))) {
-                mark.reads.push(tag(request));
+            if let Some(mark) = marks.get_mut(handle).filter(|mark| !mark.reads.contains(&tag(request.id))) {
+                mark.reads.push(tag(request.id));
             }
+        }
+    }
+
+    /// An awaited read has been served. It still counts, but the same read is another if it comes again.
+    pub fn retire_read(&mut self, id: RequestId, handles: &[Handle]) {
+        let mut marks = self.marks.0.lock();
+        for handle in handles {
+            let reads = marks.peek_mut(handle).into_iter().flat_map(|mark| &mut mark.reads);
+            reads.filter(|read| **read == tag(id)).for_each(|read| *read = 0);
         }
     }
 
@@ -223,8 +235,8 @@ fn has_quota(request: &Requested) -> bool {
 }
 
 /// Grinding out two ids with one tag buys one more early read, and no more.
-fn tag(request: &Requested) -> u64 {
-    request.id.0.as_chunks().0.iter().fold(0, |tag, &word| tag ^ u64::from_le_bytes(word))
+fn tag(id: RequestId) -> u64 {
+    id.0.as_chunks().0.iter().fold(0, |tag, &word| tag ^ u64::from_le_bytes(word))
 }
 
 /// Returns whether the cache has the key now. Nothing gives way to it.

@@ -48,10 +48,4 @@ impl NodeSet {
     pub fn iter(self) -> impl Iterator<Item = usize> + Clone {
         (0..(u64::BITS - self.0.leading_zeros()) as usize).filter(move |&node| self.contains(node))
     }
-
-    /// Two members from opposite sides of the set. Successive turns reach every member.
-    pub fn pair(self, turn: usize) -> Self {
-        let nth = |n: usize| self.iter().nth(n.checked_rem(self.len())?);
-        [turn, turn + self.len() / 2].into_iter().filter_map(nth).fold(Self::default(), Self::with)
-    }
 }

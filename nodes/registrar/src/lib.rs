@@ -22,7 +22,7 @@ use tower_http::cors::{Any, CorsLayer};
 use veilpay_chain::{Rpc, Sender, Tag, Watcher, wait_until_verified};
 use veilpay_client::{Bucket, QUOTAS_PATH, Quotas};
 use veilpay_node::{BadConfig, Context};
-use veilpay_protocol::{Address, B256, abi::Registrar::registrarKeyCall};
+use veilpay_protocol::{Address, B256};
 
 use crate::relayer::{Call, Refusal, Relayer};
 
@@ -51,7 +51,6 @@ struct Registrar {
     bucket: Bucket,
     relayer: Option<Relayer>,
     /// These two are set once the ledger is known to hold the network's contracts.
-    quotas: OnceCell<Quotas>,
     sender: OnceCell<Sender>,
 }
 
@@ -62,15 +61,14 @@ pub async fn run(ctx: Context) -> Result<()> {
     let rpc = Rpc::new(&ctx.ledger_url).context(BadConfig)?;
     let registrar = Arc::new(Registrar {
         ctx: ctx.clone(),
-        quotas: OnceCell::new(),
         bucket: Bucket { capacity_ms, refill_ms_per_s },
         relayer: (relayed_calls_per_day > 0)
             .then(|| Relayer::new(ctx.network.clone(), ctx.identity.clone(), relayed_calls_per_day)),
         sender: OnceCell::new(),
     });
     let connect = async {
-        wait_until_verified(&rpc, &ctx.network).await?;
-        let (watcher, (quotas, key)) = loop {
+        wait_until_verified(&rpc, || ctx.sitting()).await?;
+        let (watcher, (_, key)) = loop {
             let quotas = Quotas::new(rpc.clone(), &ctx.network).as_registrar(Tag::Head);
             match tokio::try_join!(Watcher::start(rpc.clone()), quotas) {
                 Ok(connected) => break connected,
@@ -78,20 +76,19 @@ pub async fn run(ctx: Context) -> Result<()> {
             }
             sleep(LEDGER_RETRY).await;
         };
-        let contract = quotas.registrar_contract().filter(|_| capacity_ms > 0);
-        if contract.is_some() {
-            note_key(&ctx, key);
-        } else if capacity_ms > 0 && key != Some(account) {
+        let grants = capacity_ms > 0;
+        if grants && key.is_none() {
             return Err(anyhow!("{account} is not this network's registrar").context(BadConfig));
+        } else if grants {
+            note_key(&ctx, key);
         }
-        registrar.quotas.get_or_init(async || quotas).await;
         let sender = Sender::new(&watcher, ctx.identity.clone());
         registrar.sender.get_or_init(async || sender).await;
         ctx.note_update(true);
         ctx.set_serving(true);
         tokio::select! {
             reason = watcher.halted() => Err(ctx.halt(reason).into()),
-            never = follow_ledger(&ctx, &rpc, contract) => match never {},
+            never = follow_ledger(&ctx, &rpc, grants) => match never {},
         }
     };
     let router = Router::new()
@@ -105,9 +102,9 @@ pub async fn run(ctx: Context) -> Result<()> {
     }
 }
 
-/// Keeps it ready while blocks come, and while any `contract` names its key. One that is not named is no mistake in the
+/// Keeps it ready while blocks come, and while its key is the registrar's if it `grants`. One that is not named is no mistake in the
 /// configuration: the key nodes may name it next, or again after a restore.
-async fn follow_ledger(ctx: &Context, rpc: &Rpc, contract: Option<Address>) -> Infallible {
+async fn follow_ledger(ctx: &Context, rpc: &Rpc, grants: bool) -> Infallible {
     let mut highest = 0;
     loop {
         sleep(LEDGER_RETRY).await;
@@ -115,10 +112,8 @@ async fn follow_ledger(ctx: &Context, rpc: &Rpc, contract: Option<Address>) -> I
             ctx.note_update(head.number > highest);
             highest = highest.max(head.number);
         }
-        if let Some(contract) = contract
-            && let Ok(key) = rpc.call(contract, &registrarKeyCall {}, Tag::Head).await
-        {
-            note_key(ctx, Some(key));
+        if grants && let Ok((_, key)) = Quotas::new(rpc.clone(), &ctx.network).as_registrar(Tag::Head).await {
+            note_key(ctx, key);
         }
     }
 }
@@ -164,11 +159,11 @@ impl Registrar {
     /// Returns once a block shows that `sponsor` has a quota. One that it has already is left as it is, since a
     /// new bucket starts full.
     async fn grant(&self, sponsor: Address) -> Result<()> {
-        let Some((sender, quotas)) = self.sender.get().zip(self.quotas.get()) else {
-            anyhow::bail!("the ledger is not verified yet")
-        };
+        let Some(sender) = self.sender.get() else { anyhow::bail!("the ledger is not verified yet") };
+        let quotas = Quotas::new(sender.rpc().clone(), &self.ctx.network);
         if quotas.of(sponsor).await?.bucket.capacity_ms == 0 {
             anyhow::ensure!(self.ctx.stalled_by().is_none(), "its key is not the registrar's");
+            let (quotas, _) = quotas.as_registrar(Tag::Head).await?;
             sender.send(quotas.offer_quota(sponsor, self.bucket)).await?.included().await?;
             tracing::info!(%sponsor, "gave a quota");
         }

@@ -205,6 +205,7 @@ async fn spends_own_pay(
             _ if signer == owner => true,
             Some(TokenCalls::showCredits(it)) => is_reader && it.account == owner,
             Some(TokenCalls::showMovement(it)) => is_reader && it.account == owner,
+            Some(TokenCalls::showBalance(it)) => it.account == owner,
             Some(TokenCalls::moveToWallet(_)) => is_reader,
             Some(TokenCalls::dedicate(it)) if it.wallet == owner => {
                 rpc.call(firm, &earlierReadersOfCall { party: account }, Tag::Head).await?.contains(&signer)

@@ -16,6 +16,8 @@ pub const SETTLED: Table<(), BlockId> = Table::new(2);
 pub const LAST_FINAL: Table<(), BlockId> = Table::new(8);
 /// By block, the best-effort batches that are unfinished or not yet recorded for good.
 pub(crate) const BACKLOG: Table<u64, StoredBatch> = Table::new(5);
+/// For those with programs of a second executor, how many come before these.
+pub(crate) const FIRST_EXECUTORS: Table<u64, u32> = Table::new(10);
 /// The programs of the unfinished ones.
 pub(crate) const PROGRAMS: Table<ProgramId, Program> = Table::new(6);
 /// Those of them that covered work of a final block has paid for, and its sponsor.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use veilpay_protocol::{Block, BlockId, Event, Handle, Program, ProgramId};
+use veilpay_protocol::{Block, BlockId, Handle, Program, ProgramId};
 
 use crate::Home;
 
@@ -22,7 +22,7 @@ pub struct OpenBatch {
 struct Unfinalized {
     block: Arc<Block>,
     /// Where its best-effort programs are among its events.
-    best_effort: Vec<usize>,
+    best_effort: BTreeMap<ProgramId, usize>,
 }
 
 pub struct Blocks {
@@ -39,8 +39,8 @@ impl Blocks {
     }
 
     pub fn commit(&mut self, block: &Arc<Block>) {
-        let is_best_effort = |event: &Event| matches!(event, Event::Program(it) if it.id.is_some());
-        let best_effort = (0..block.events.len()).filter(|&at| is_best_effort(&block.events[at])).collect();
+        let best_effort =
+            block.events.iter().zip(0..).filter_map(|(it, at)| Some((it.program()?.id?, at))).collect();
         let entry = Unfinalized { block: block.clone(), best_effort };
         self.unfinalized.insert(block.number, entry);
     }
@@ -64,11 +64,8 @@ impl Blocks {
     /// Takes out a best-effort program of a block that is not final, for its operations to be computed early.
     pub fn promote(&self, id: ProgramId) -> Option<(Home, Program)> {
         let entry = self.unfinalized.get(&id.block)?;
-        let home = entry.block.id().into();
-        match &entry.block.events[*entry.best_effort.get(id.index as usize)?] {
-            Event::Program(program) => Some((home, program.clone())),
-            _ => None,
-        }
+        let program = entry.block.events[*entry.best_effort.get(&id)?].program()?;
+        Some((entry.block.id().into(), program.clone()))
     }
 
     /// Whether this block is on the chain, and is not final or has covered work that is not packed.

@@ -165,6 +165,11 @@ impl Node {
         self.work_us - self.work_us / self.steps.len() as u64
     }
 
+    /// A whole table's rows wait for such a node.
+    pub fn is_verdict(&self) -> bool {
+        matches!(self.steps[0].operation, Operation::Verdict(_))
+    }
+
     pub fn is_put_off(&self) -> bool {
         self.due_us > self.paid_us
     }
@@ -180,8 +185,11 @@ fn work_us(steps: &[Computation], costs: &Costs) -> u64 {
 
 /// Roughly what a node of these steps takes, with its entries in the queue and the manifest. An input also holds its proof.
 pub fn node_bytes(steps: &[Computation]) -> u64 {
-    let proof = |step: &Computation| {
-        if let Operation::Input(input) = &step.operation { input.bytes.len() } else { 0 }
+    let proof = |step: &Computation| match &step.operation {
+        Operation::Input(input) => input.bytes.len(),
+        Operation::Verdict(batch) => batch.bytes.len(),
+        Operation::BatchedInput(_, ciphertext) => ciphertext.len(),
+        _ => 0,
     };
     250 + steps.iter().map(|step| 200 + proof(step) as u64).sum::<u64>()
 }
@@ -354,6 +362,14 @@ impl Graph {
         if home < expected.home {
             (expected.home, expected.cost) = (home, cost);
         }
+    }
+
+    /// Makes a node wait for a handle, wherever that comes from.
+    pub fn wait_for(&mut self, id: NodeId, handle: Handle) {
+        self.expect(handle, Home::UNREAD, CostClass::Add);
+        let mut edge = Edges::from_iter(self.expectation(handle));
+        self.link(id, &mut edge);
+        self.nodes.entry(id).and_modify(|node| node.needs.extend(edge));
     }
 
     /// The edge by which to wait for an expected handle.

@@ -41,4 +41,4 @@ pub use memory::MemoryArchive;
 pub use plan::{LARGE_JOB_US, Plan};
 pub use policy::{Capacity, CostClass, Costs, LanePolicy, Policy};
 pub use recording::Recording;
-pub use subscriptions::{Listed, MustClose, SubscriptionId, Subscriptions};
+pub use subscriptions::{Demand, Listed, MustClose, SubscriptionId, Subscriptions};

@@ -2,7 +2,7 @@
 //!
 //! A **task** is a few operations that are ordered and done together. A payment's 27 make about two: what its mark needs,
 //! the sums that are granted with the mark, and its share of seven running totals, each of which makes one task for
-//! dozens of payments.
+//! dozens of payments. A table's row makes two as well: what its mark needs, and the rest.
 //!
 //! A task takes no more steps once another uses it. So in the order of their last steps, tasks use only earlier ones.
 
@@ -10,7 +10,10 @@ use std::{io, sync::Arc};
 
 use alloy_primitives::map::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
-use veilpay_protocol::{Address, Block, Computation, Handle, Operation, Program, ProgramId, Tier};
+use veilpay_protocol::{
+    Address, Block, Computation, Event, Handle, Operation, Program, ProgramId, Tier,
+    table::{FOOTER, TableGrants},
+};
 
 use crate::{Archive, Costs, Place, Policy};
 
@@ -89,15 +92,22 @@ impl Plan {
             is_small: operations <= policy.look_ups_per_block,
             ..Planner::default()
         };
-        let marks: HashSet<_> = covered(block).flat_map(|program| &program.awaited).collect();
+        let has_lists = block.permanent_grants().next().is_some();
+        let marks: HashSet<_> = covered(block).filter(|_| has_lists).flat_map(|it| &it.awaited).collect();
         let lists = block.permanent_grants().map(|grant| &grant.handles[..]);
         let granted_with: HashMap<_, _> =
             lists.filter_map(|list| Some((list.iter().find(|it| marks.contains(it))?, list))).collect();
         let mut handles = Vec::with_capacity(operations);
-        for program in covered(block) {
-            let granted = program.awaited.iter().find_map(|mark| granted_with.get(mark).copied());
+        for event in &block.events {
+            let Some(program) = event.program().filter(|it| it.tier() == Tier::Covered) else { continue };
             let steps = planner.list(program, &mut handles, archive)?;
-            planner.cut(program, steps, granted.unwrap_or_default());
+            planner.pay_for(program);
+            if let Event::Table(ran) = event {
+                planner.cut_table(program, &steps, &ran.grants);
+            } else {
+                let granted = program.awaited.iter().find_map(|mark| granted_with.get(mark).copied());
+                planner.cut(program, steps, granted.unwrap_or_default());
+            }
         }
         Ok(Self { items: planner.finish(), handles })
     }
@@ -159,8 +169,10 @@ impl<'a> Planner<'a> {
             manifest.push(step.result);
             // A handle hashes its operands, so it is new if one of them is. An input's bytes are as good as always new.
             let is_new = |operand| self.places.contains_key(&operand) && !self.old.contains(&operand);
-            let seems_new =
-                || matches!(step.operation, Operation::Input(_)) || step.operation.operands().any(is_new);
+            let seems_new = || {
+                matches!(step.operation, Operation::Input(_) | Operation::Verdict(_))
+                    || step.operation.operands().any(is_new)
+            };
             if self.look_ups_left > 0 && (self.is_small || !seems_new()) {
                 self.look_ups_left -= 1;
                 let place = archive.row(step.result)?.map(|row| row.place);
@@ -174,7 +186,7 @@ impl<'a> Planner<'a> {
         Ok(steps)
     }
 
-    fn cut(&mut self, program: &Program, mut steps: Vec<&'a Computation>, granted: &[Handle]) {
+    fn pay_for(&mut self, program: &Program) {
         if !program.builds_on.is_empty() {
             // What is paid for may use any earlier step of the block.
             (self.first_open, self.clock) = (self.drafts.len(), self.clock + 1);
@@ -183,11 +195,11 @@ impl<'a> Planner<'a> {
                 Item::PayFor { programs: program.builds_on.clone(), sponsor: program.sponsor },
             ));
         }
+    }
+
+    fn cut(&mut self, program: &Program, mut steps: Vec<&'a Computation>, granted: &[Handle]) {
         for &mark in &program.awaited {
-            let mut bundle = None;
-            for step in take_needed(&mut steps, mark) {
-                bundle = Some(self.add(step, bundle, Shape::Bundle, program));
-            }
+            self.bundle(take_needed(&mut steps, mark), program);
         }
         let mut bundle = None;
         for step in steps {
@@ -199,6 +211,29 @@ impl<'a> Planner<'a> {
         }
     }
 
+    fn cut_table(&mut self, program: &Program, steps: &[&'a Computation], grants: &TableGrants) {
+        let row_steps = grants.table.header().row_steps;
+        // Partial sums are named after rows too, but have a step of the footer.
+        let row_of = |step: &Computation| step.result.row().filter(|_| step.result.step() < Some(row_steps));
+        for steps in steps.chunk_by(|a, b| row_of(a) == row_of(b)) {
+            let Some(row) = row_of(steps[0]) else {
+                for step in steps {
+                    self.add(step, self.chain_before(step, program), Shape::Chain, program);
+                }
+                continue;
+            };
+            let mut rest = steps.to_vec();
+            for mark in grants.table.handles(row, grants.marked) {
+                self.bundle(take_needed(&mut rest, mark), program);
+            }
+            self.bundle(rest, program);
+        }
+    }
+
+    fn bundle(&mut self, steps: Vec<&'a Computation>, program: &Program) {
+        steps.into_iter().fold(None, |bundle, step| Some(self.add(step, bundle, Shape::Bundle, program)));
+    }
+
     /// The longest chain that ends in one of the step's operands.
     fn chain_before(&self, step: &Computation, program: &Program) -> Option<usize> {
         let ends_in = |operand| {
@@ -206,7 +241,12 @@ impl<'a> Planner<'a> {
             let draft = &self.drafts[index];
             let is_alike = (draft.shape, draft.sponsor, draft.is_beside_mark)
                 == (Shape::Chain, program.sponsor, !program.awaited.is_empty());
-            (is_alike && draft.steps.last()?.result == operand).then_some(index)
+            // A table's partial sums must not wait for the running total that they are added to, nor its rows for more
+            // than the verdict.
+            let last = draft.steps.last()?;
+            let is_apart = matches!(last.operation, Operation::Verdict(_))
+                || (operand.row() == Some(FOOTER)) != (step.result.row() == Some(FOOTER));
+            (is_alike && !is_apart && last.result == operand).then_some(index)
         };
         step.operation
             .operands()

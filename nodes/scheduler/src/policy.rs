@@ -21,9 +21,13 @@ pub enum CostClass {
 impl CostClass {
     pub fn of<T>(operation: &Operation<T>) -> Self {
         match operation {
-            Operation::Input(_) => Self::Input,
+            Operation::Input(_) | Operation::BatchedInput(..) => Self::Input,
             Operation::Mul(..) | Operation::Fold(_) => Self::Mul,
-            Operation::Constant(_) | Operation::Add(..) | Operation::Sub(..) | Operation::Neg(_) => Self::Add,
+            Operation::Constant(_)
+            | Operation::Add(..)
+            | Operation::Sub(..)
+            | Operation::Neg(_)
+            | Operation::Verdict(_) => Self::Add,
         }
     }
 
@@ -48,7 +52,12 @@ impl Costs {
 
     /// The pad plus a rough figure for the arithmetic, so that plans stay sensible with no pad at all.
     pub(crate) fn work_us<T>(&self, operation: &Operation<T>) -> u64 {
-        self.pad_us(operation) + if matches!(operation, Operation::Input(_)) { 1000 } else { 50 }
+        let arithmetic_us = match operation {
+            Operation::Input(_) => 1000,
+            Operation::Verdict(batch) => 1000 + batch.bytes.len() as u64 / 4,
+            _ => 50,
+        };
+        self.pad_us(operation) + arithmetic_us
     }
 }
 
@@ -112,6 +121,9 @@ pub struct Policy {
     /// So many of a block's covered results are looked for on disk. A repeat that goes unnoticed is only computed, and
     /// padded, again.
     pub look_ups_per_block: usize,
+    /// The network has two executors. The second cannot see the first's debts, so a program may use results of
+    /// unfinished best-effort work that it does not name.
+    pub has_two_executors: bool,
 }
 
 impl Default for Policy {
@@ -134,6 +146,7 @@ impl Default for Policy {
             long_chain_ms: 3000,
             long_total_ms: 30_000,
             look_ups_per_block: 256,
+            has_two_executors: false,
         }
     }
 }

@@ -184,6 +184,14 @@ impl Recording {
         }
     }
 
+    /// The seat has passed to a spare, so the ledger no longer takes what its last holder has signed.
+    pub fn reseat(&mut self, operator: usize) {
+        for duty in self.duties.values_mut() {
+            duty.endorsements.remove(&operator);
+            duty.dissent.remove(&operator);
+        }
+    }
+
     /// Up to `most` checkpoints that have their quorum and should be submitted now, covered ones first.
     pub fn take_submissions(&mut self, network: &Network, most: usize) -> Vec<SignedCheckpoint> {
         let (head, quorum) = (self.head, self.quorum);

@@ -1,189 +1,184 @@
-//! The handles on which subscribers of one class wait for this operator's vote, and the list that they get unasked.
+//! The lists of handles on which subscribers of one class wait for this operator's vote, and the votes that key nodes get
+//! unasked.
 //!
-//! A result that somebody may read goes into one list for all key nodes, so it takes one signature, and usually comes
-//! before anyone has asked. Only the other results get a vote for each subscriber that wants them.
+//! A marked result goes into one batch for all key nodes, so that no gateway need bring them a payslip's votes. Any other
+//! vote goes only to those who want it, and covers all the handles of a read.
 //!
-//! Wants are also its demand, since a direct read leaves nothing on the ledger. Some key nodes may lie, and could have
-//! any work put first. So a handle counts as demanded once more of them want it than may be bad. One of them must
-//! lack its digest, or a gateway could have served payslips put first by bringing their requests again. Unless more lack it
-//! than may be bad, it is only the demand of **stragglers**, which cannot put much ahead of other payslips.
+//! Gateways' wants are also the operator's demand, since a direct read leaves nothing on the ledger. A gateway may lie,
+//! but demand only raises work that a quota has paid for, within its sponsor's turns. The exception is an operator that
+//! comes back: payslips that were served long ago would stand ahead of new ones. So for marks from before it caught up,
+//! each gateway has an allowance. Beyond that its demand is that of **stragglers**, which joins the back of the line.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::map::{HashMap, HashSet};
 use veilpay_protocol::stream::{MAX_WANTED_HANDLES, WantResults};
 use veilpay_protocol::wire::MAX_ASK;
-use veilpay_protocol::{Block, Class, Digest, Handle, Network, Tier, Vote};
+use veilpay_protocol::{Block, Class, Digest, Handle, MAX_REQUEST_HANDLES, Seat, Tier, Vote, list_name};
 use veilpay_reads::Generations;
 
-/// A key node's slot is its index. Strangers have those from here on.
-const FIRST_STRANGER: u32 = 64;
-/// Beyond these bounds, a result is not listed, and key nodes ask for it. The first covers minutes of a rush's backlog.
+/// Beyond these bounds, a result is not listed, and gateways bring its votes. The first covers minutes of a rush's backlog.
 const MAX_EXPECTED: usize = 7 << 18;
 const MAX_UNLISTED: usize = 16 * MAX_ASK;
-/// Of a block with more granted results, only the marked ones are listed. Every key node would have to count every
-/// operator's vote on each, though most are never read. It goes by the block, so that all operators list the same.
-const MAX_GRANTED: usize = 1 << 14;
+/// A gateway's allowance grows by a payslip for each slot with each block, and by so many blocks' worth at most. That is
+/// about what it has waiting for finality at a peak.
+const ALLOWANCE_BLOCKS: u64 = 8;
 
-/// Those of a block's covered results that may go into lists.
-pub struct Listed {
-    marked: Vec<Handle>,
-    granted: Vec<Handle>,
-}
+/// A block's covered results that are marked.
+pub struct Listed(Vec<Handle>);
 
 impl Listed {
     /// It reads the whole block, so hold no lock meanwhile.
     pub fn of(block: &Block) -> Self {
-        let results_in = |readable: HashSet<&Handle>| -> Vec<Handle> {
-            let results = block.batch(Tier::Covered).map(|computation| computation.result);
-            results.filter(|result| readable.contains(result)).collect()
-        };
-        Self {
-            marked: results_in(block.programs().flat_map(|program| &program.awaited).collect()),
-            granted: results_in(block.permanent_grants().flat_map(|grant| &grant.handles).collect()),
-        }
+        let marked: HashSet<&Handle> = block.programs().flat_map(|program| &program.awaited).collect();
+        let results = block.batch(Tier::Covered).map(|computation| computation.result);
+        Self(results.filter(|result| marked.contains(result)).collect())
     }
 }
 
 /// Names one stream. It is never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct SubscriptionId {
-    slot: u32,
-    serial: u64,
-}
+pub struct SubscriptionId(u64);
 
-/// The stream wants more than it may, or a newer one has taken its place.
+/// The stream wants more than it may, or a list that no read could have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MustClose;
 
+/// What gateways have come to wait for.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Demand {
+    pub of_readers: Vec<Handle>,
+    pub of_stragglers: Vec<Handle>,
+}
+
+#[derive(Default)]
 struct Subscriber {
-    serial: u64,
-    waiting: usize,
+    gateway: Option<usize>,
+    /// The serial number of each list that it waits for, by name.
+    lists: HashMap<Handle, u64>,
+    /// Of those lists.
+    handles: usize,
     unsent: BTreeMap<Handle, Digest>,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Waiting {
-    /// A bit for each slot that waits for the handle.
-    slots: u128,
-    /// The key nodes among them that do not just stand by.
-    lacking: u64,
-}
-
-impl Waiting {
-    /// Returns whether anyone is left.
-    fn leave(&mut self, bit: u128) -> bool {
-        (self.slots, self.lacking) = (self.slots & !bit, self.lacking & !key_nodes_in(bit));
-        self.slots != 0
-    }
-
-    fn is_demand(self, key_nodes: u32) -> bool {
-        self.lacking != 0 && key_nodes_in(self.slots).count_ones() >= key_nodes
-    }
-
-    fn is_of_readers(self, key_nodes: u32) -> bool {
-        self.lacking.count_ones() >= key_nodes
-    }
+struct List {
+    subscriber: SubscriptionId,
+    name: Handle,
+    handles: Vec<Handle>,
+    digests: Vec<Option<Digest>>,
 }
 
 pub struct Subscriptions {
     class: Class,
-    key_nodes_for_demand: u32,
-    wanted: HashMap<Handle, Waiting>,
-    subscribers: BTreeMap<u32, Subscriber>,
+    slots: u64,
+    subscribers: BTreeMap<SubscriptionId, Subscriber>,
+    lists: HashMap<u64, List>,
+    /// Each handle that a list lacks, with that list.
+    lacked: BTreeSet<(Handle, u64)>,
+    /// How many lists lack each. Every result is looked up here, which is quicker.
+    wanted: HashMap<Handle, usize>,
     last_serial: u64,
     new_demand: BTreeSet<Handle>,
+    old_marks: Generations<Handle, ()>,
+    /// What each gateway has used of its allowance.
+    spent: BTreeMap<usize, u64>,
     /// The results that will be listed once they are computed, and those that wait for the next list.
     expected: Generations<Handle, ()>,
     unlisted: Vec<Vote>,
 }
 
 impl Subscriptions {
-    pub fn new(network: &Network, class: Class) -> Self {
+    /// For an operator with so many slots.
+    pub fn new(class: Class, slots: u64) -> Self {
         Self {
             class,
-            key_nodes_for_demand: (network.key_nodes.len() - network.key_nodes.threshold + 1) as u32,
-            wanted: HashMap::default(),
+            slots,
             subscribers: BTreeMap::new(),
+            lists: HashMap::default(),
+            lacked: BTreeSet::new(),
+            wanted: HashMap::default(),
             last_serial: 0,
             new_demand: BTreeSet::new(),
+            old_marks: Generations::new(MAX_EXPECTED),
+            spent: BTreeMap::new(),
             expected: Generations::new(MAX_EXPECTED),
             unlisted: Vec::new(),
         }
     }
 
-    /// A key node's new stream replaces its old one. `None` if there are too many strangers.
-    pub fn open(&mut self, key_node: Option<usize>) -> Option<SubscriptionId> {
-        let free = || (FIRST_STRANGER..u128::BITS).find(|slot| !self.subscribers.contains_key(slot));
-        let slot = key_node.map(|index| index as u32).or_else(free)?;
-        self.vacate(slot);
+    /// The caller bounds how many streams each seat has.
+    pub fn open(&mut self, seat: Option<Seat>) -> SubscriptionId {
         self.last_serial += 1;
-        self.subscribers
-            .insert(slot, Subscriber { serial: self.last_serial, waiting: 0, unsent: BTreeMap::new() });
-        Some(SubscriptionId { slot, serial: self.last_serial })
+        let id = SubscriptionId(self.last_serial);
+        let gateway = if let Some(Seat::Gateway(index)) = seat { Some(index) } else { None };
+        self.subscribers.insert(id, Subscriber { gateway, ..Subscriber::default() });
+        id
     }
 
     pub fn close(&mut self, id: SubscriptionId) {
-        if self.subscriber(id).is_some() {
-            self.vacate(id.slot);
-        }
+        let lists = self.subscribers.remove(&id).map(|subscriber| subscriber.lists);
+        lists.into_iter().flatten().for_each(|(_, serial)| _ = self.remove(serial));
     }
 
     /// Returns the handles for which nobody was waiting. The caller must look them up, and pass those that are
-    /// computed already to [`Self::on_computed`]. So the store is searched once for a handle, and not for each key node.
+    /// computed already to [`Self::on_computed`].
     pub fn change(
         &mut self,
         id: SubscriptionId,
-        WantResults { cancel, stand_by, add, .. }: &WantResults,
+        WantResults { cancel, add }: WantResults,
     ) -> Result<Vec<Handle>, MustClose> {
-        let subscriber =
-            self.subscribers.get_mut(&id.slot).filter(|it| it.serial == id.serial).ok_or(MustClose)?;
-        let bit = 1 << id.slot;
-        for handle in cancel {
-            subscriber.unsent.remove(handle);
-            if let Some(waiting) = self.wanted.get_mut(handle).filter(|it| it.slots & bit != 0) {
-                subscriber.waiting -= 1;
-                if !waiting.leave(bit) {
-                    self.wanted.remove(handle);
-                    self.new_demand.remove(handle);
-                }
-            }
+        let gateway = self.subscribers.get(&id).ok_or(MustClose)?.gateway;
+        for name in cancel {
+            let subscriber = self.subscriber(id);
+            subscriber.unsent.remove(&name);
+            subscriber.lists.get(&name).copied().map(|serial| self.remove(serial));
         }
-        let class = if id.slot < FIRST_STRANGER { self.class } else { Class::BestEffort };
-        if (subscriber.waiting + subscriber.unsent.len() + stand_by.len() + add.len()) as u64
-            > class.part_of(MAX_WANTED_HANDLES)
+        // A gateway's streams share its bound.
+        let own = self
+            .subscribers
+            .iter()
+            .filter(|(its, it)| **its == id || gateway.is_some() && it.gateway == gateway);
+        let held =
+            own.map(|(_, it)| it.handles + it.unsent.len()).chain(add.iter().map(Vec::len)).sum::<usize>();
+        let class = if gateway.is_some() { self.class } else { Class::BestEffort };
+        if held as u64 > class.part_of(MAX_WANTED_HANDLES)
+            || add.iter().any(|list| !(1..=MAX_REQUEST_HANDLES).contains(&list.len()))
         {
             return Err(MustClose);
         }
         let mut unknown = Vec::new();
-        let lacked = add.iter().map(|handle| (handle, key_nodes_in(bit)));
-        for (&handle, lacking) in stand_by.iter().map(|handle| (handle, 0)).chain(lacked) {
-            let waiting = self.wanted.entry(handle).or_default();
-            let enough = self.key_nodes_for_demand;
-            let strength = |it: &Waiting| (it.is_demand(enough), it.is_of_readers(enough));
-            let before = strength(waiting);
-            unknown.extend((waiting.slots == 0).then_some(handle));
-            subscriber.waiting += usize::from(waiting.slots & bit == 0);
-            waiting.slots |= bit;
-            waiting.lacking |= lacking;
-            if self.class != Class::BestEffort && strength(waiting) > before {
-                self.new_demand.insert(handle);
+        for handles in add {
+            self.last_serial += 1;
+            let (serial, name, subscriber) = (self.last_serial, list_name(&handles), self.subscriber(id));
+            if *subscriber.lists.entry(name).or_insert(serial) != serial {
+                continue;
             }
+            subscriber.handles += handles.len();
+            for &handle in handles.iter().filter(|&&handle| self.lacked.insert((handle, serial))) {
+                let lists = self.wanted.entry(handle).or_default();
+                unknown.extend((*lists == 0).then_some(handle));
+                *lists += 1;
+            }
+            self.new_demand.extend(handles.iter().filter(|_| class != Class::BestEffort));
+            self.lists
+                .insert(serial, List { subscriber: id, name, digests: vec![None; handles.len()], handles });
         }
         Ok(unknown)
     }
 
-    /// Notes which results will belong in this class's lists. It must come before they are computed.
-    pub fn expect(&mut self, Listed { marked, granted }: &Listed) {
-        let listed = match self.class {
-            Class::Covered if granted.len() <= MAX_GRANTED => granted,
-            Class::Awaited | Class::Covered => marked,
-            Class::BestEffort => return,
-        };
-        listed.iter().for_each(|&result| _ = self.expected.insert(result, ()));
+    /// Notes a block's marks, before they are computed. `is_new` unless the operator is still catching up.
+    pub fn expect(&mut self, Listed(marked): &Listed, is_new: bool) {
+        if is_new {
+            self.spent.values_mut().for_each(|spent| *spent = spent.saturating_sub(self.slots));
+        } else if self.class != Class::BestEffort {
+            marked.iter().for_each(|&result| _ = self.old_marks.insert(result, ()));
+        }
+        if self.class == Class::Awaited {
+            marked.iter().for_each(|&result| _ = self.expected.insert(result, ()));
+        }
     }
 
-    /// The next list to sign. Every open stream of a key node must get it, or else be closed.
+    /// The next list to sign, which every key node should get.
     pub fn next_list(&mut self) -> Option<Vec<Vote>> {
         let count = self.unlisted.len().min(MAX_ASK);
         (count > 0).then(|| self.unlisted.drain(..count).collect())
@@ -199,18 +194,24 @@ impl Subscriptions {
         self.subscribers.values().any(|subscriber| !subscriber.unsent.is_empty())
     }
 
-    /// Each subscriber that waits for one of these gets its vote, once.
+    /// Each list that these complete gets its vote, once.
     pub fn on_computed(&mut self, votes: &[Vote]) {
-        for &Vote { handle, digest } in votes {
+        for &vote @ Vote { handle, digest } in votes {
             let is_listed = self.expected.remove(&handle).is_some() && self.unlisted.len() < MAX_UNLISTED;
-            self.unlisted.extend(is_listed.then_some(Vote { handle, digest }));
-            let Some(Waiting { slots, .. }) = self.wanted.remove(&handle) else { continue };
+            self.unlisted.extend(is_listed.then_some(vote));
+            if self.wanted.remove(&handle).is_none() {
+                continue;
+            }
             self.new_demand.remove(&handle);
-            for (&slot, subscriber) in self.subscribers.iter_mut().filter(|&(slot, _)| slots >> slot & 1 == 1)
-            {
-                subscriber.waiting -= 1;
-                if !is_listed || slot >= FIRST_STRANGER {
-                    subscriber.unsent.insert(handle, digest);
+            let lacking = self.lacked.extract_if((handle, 0)..=(handle, u64::MAX), |_| true);
+            for (_, serial) in Vec::from_iter(lacking) {
+                let List { handles, digests, .. } = self.lists.get_mut(&serial).expect("it lacks a handle");
+                let places = handles.iter().zip(&mut *digests).filter(|(its, _)| **its == handle);
+                places.for_each(|(_, place)| *place = Some(digest));
+                if let Some(digests) = digests.iter().copied().collect::<Option<Vec<_>>>() {
+                    let List { subscriber, handles, .. } = self.remove(serial);
+                    let Vote { handle, digest } = Vote::on_list(&handles, &digests);
+                    self.subscriber(subscriber).unsent.insert(handle, digest);
                 }
             }
         }
@@ -218,50 +219,61 @@ impl Subscriptions {
 
     /// The next batch to sign and send. Ask only when the stream has room, and the operator has caught up.
     pub fn next_votes(&mut self, id: SubscriptionId) -> Option<Vec<Vote>> {
-        let unsent = &mut self.subscriber(id)?.unsent;
+        let unsent = &mut self.subscribers.get_mut(&id)?.unsent;
         let votes = std::iter::from_fn(|| unsent.pop_first()).take(MAX_ASK);
         Some(votes.map(|(handle, digest)| Vote { handle, digest }).collect::<Vec<_>>())
             .filter(|it| !it.is_empty())
     }
 
-    /// The handles that have come to be demanded for readers since this was last called.
-    pub fn take_demand(&mut self) -> Vec<Handle> {
-        self.take_new_demand(true)
+    /// What has come to be demanded since this was last called.
+    pub fn take_demand(&mut self) -> Demand {
+        let (mut demand, allowance) = (Demand::default(), ALLOWANCE_BLOCKS * self.slots);
+        for handle in std::mem::take(&mut self.new_demand) {
+            let lists = self.lacked.range((handle, 0)..=(handle, u64::MAX));
+            let mut gateways = lists
+                .filter_map(|(_, serial)| self.subscribers[&self.lists[serial].subscriber].gateway)
+                .peekable();
+            if gateways.peek().is_none() {
+                continue;
+            }
+            let mut pays = |gateway| {
+                let spent = self.spent.entry(gateway).or_default();
+                (*spent < allowance).then(|| *spent += 1).is_some()
+            };
+            match self.old_marks.get(&handle).is_none() || gateways.any(&mut pays) {
+                true => demand.of_readers.push(handle),
+                false => demand.of_stragglers.push(handle),
+            }
+        }
+        demand
     }
 
-    /// The same for stragglers.
-    pub fn take_stragglers_demand(&mut self) -> Vec<Handle> {
-        self.take_new_demand(false)
-    }
-
-    fn take_new_demand(&mut self, of_readers: bool) -> Vec<Handle> {
-        let is_of_readers = |handle: &Handle| {
-            self.wanted.get(handle).is_some_and(|it| it.is_of_readers(self.key_nodes_for_demand))
-        };
-        self.new_demand.extract_if(.., |handle| is_of_readers(handle) == of_readers).collect()
-    }
-
-    /// Key nodes may see a block before this operator does, and a reorganization takes handles away for a moment.
+    /// Gateways may see a block before this operator does, and a reorganization takes handles away for a moment.
     /// So demand for the handles that a new block covers, or pays for, counts as new.
     pub fn on_block(&mut self, handles: impl Iterator<Item = Handle>) {
         if self.class != Class::BestEffort && !self.wanted.is_empty() {
-            let is_demand = |waiting: &Waiting| waiting.is_demand(self.key_nodes_for_demand);
-            self.new_demand.extend(handles.filter(|handle| self.wanted.get(handle).is_some_and(is_demand)));
+            self.new_demand.extend(handles.filter(|handle| self.wanted.contains_key(handle)));
         }
     }
 
-    fn subscriber(&mut self, id: SubscriptionId) -> Option<&mut Subscriber> {
-        self.subscribers.get_mut(&id.slot).filter(|subscriber| subscriber.serial == id.serial)
+    fn subscriber(&mut self, id: SubscriptionId) -> &mut Subscriber {
+        self.subscribers.get_mut(&id).expect("a stream's lists go with it")
     }
 
-    fn vacate(&mut self, slot: u32) {
-        if self.subscribers.remove(&slot).is_some_and(|subscriber| subscriber.waiting > 0) {
-            self.wanted.retain(|_, waiting| waiting.leave(1 << slot));
-            self.new_demand.retain(|handle| self.wanted.contains_key(handle));
+    fn remove(&mut self, serial: u64) -> List {
+        let list = self.lists.remove(&serial).expect("a list is removed once");
+        if let Some(subscriber) = self.subscribers.get_mut(&list.subscriber) {
+            subscriber.lists.remove(&list.name);
+            subscriber.handles -= list.handles.len();
         }
+        for handle in list.handles.iter().filter(|&&handle| self.lacked.remove(&(handle, serial))) {
+            let lists = self.wanted.get_mut(handle).expect("it was lacked");
+            *lists -= 1;
+            if *lists == 0 {
+                self.wanted.remove(handle);
+                self.new_demand.remove(handle);
+            }
+        }
+        list
     }
-}
-
-fn key_nodes_in(slots: u128) -> u64 {
-    (slots & ((1 << FIRST_STRANGER) - 1)) as u64
 }

@@ -16,6 +16,7 @@ import { readLasting, untilFound } from '../blocks.ts'
 import type { Context } from '../context.ts'
 import { AccountRequiredError, ForeignHandleError, UnverifiedAppError } from '../errors.ts'
 import type { Handle } from '../handle.ts'
+import { newestContracts, newestExecutor } from '../platform.ts'
 import { transact } from '../transact.ts'
 
 declare const verified: unique symbol
@@ -73,15 +74,16 @@ export async function verifyHolding(
   { ledger, network }: Context,
   { app, handle }: VerifyHoldingParameters,
 ) {
-  const executor = { address: network.contracts.executor, abi: executorAbi }
-  const holds = await readLasting(ledger, 'latest', (at) =>
-    readContract(ledger, {
-      ...executor,
-      functionName: 'canUse',
-      args: [handle, app.address],
-      ...at,
-    }),
-  )
+  const call = { abi: executorAbi, functionName: 'canUse', args: [handle, app.address] } as const
+  const holds = await readLasting(ledger, 'latest', async (at) => {
+    const ask = (address: Address) => readContract(ledger, { address, ...call, ...at })
+    const [first, { executor }] = [
+      network.contracts.executor,
+      await newestContracts(ledger, network, at),
+    ]
+    // Only firms and tokens may use in the second executor what they hold in the first.
+    return (await ask(executor)) || (executor !== first && (await ask(first)))
+  })
   if (!holds) throw new ForeignHandleError(app.address, handle)
 }
 
@@ -92,10 +94,10 @@ export function hasGranted(
   reader: Address,
   list: readonly Handle[],
 ) {
-  const executor = { address: network.contracts.executor, abi: executorAbi }
   return readLasting(ledger, 'latest', async (at) => {
+    const executor = await newestExecutor(ledger, network, at)
     const call = { functionName: 'appThatGranted', args: [reader, list] } as const
-    return (await readContract(ledger, { ...executor, ...call, ...at })) === app.address
+    return (await readContract(ledger, { ...executor, ...call })) === app.address
   })
 }
 

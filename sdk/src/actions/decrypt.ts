@@ -5,23 +5,24 @@ import type { Context } from '../context.ts'
 import { MAX_DEFAULT_THREADS } from '../engine.ts'
 import { AccessDeniedError, AccountRequiredError, RequestExpiredError } from '../errors.ts'
 import { brieflyUntilFinal } from '../finality.ts'
+import type { Read } from '../gateway/api.ts'
 import { sleep, type Wait, type WaitOptions } from '../gateway/wait.ts'
 import { findGrants, neededGrants } from '../grants.ts'
 import { type Handle, shapeOf } from '../handle.ts'
 import { LEFT_OVER } from '../job-queue.ts'
 import { at, times } from '../lists.ts'
+import { directQuery } from '../permit.ts'
 import type { Progress } from '../progress.ts'
-import {
-  LIFETIME_S,
-  MAX_REQUEST_HANDLES,
-  type Request,
-  signRequests,
-  type Terms,
-} from '../request.ts'
+import { accessOf, expiryOf, NeedsLedger } from '../refusal.ts'
+import { MAX_REQUEST_HANDLES, type Query, signRequests } from '../request.ts'
 import { DecryptSession } from '../session.ts'
 
 /** Before a denied request is sent again as it was, because the search for its lists found nothing new. */
 const RETRY_PAUSE_MS = 250
+/** An old value needs no ledger, so one that is down delays the choice of its way by no more than this. */
+const LEDGER_PATIENCE_MS = 2000
+/** The ledger is asked about so many reads at a time. */
+const READS_ASKED_ABOUT = 8
 
 export type DecryptParameters = WaitOptions & {
   handles: readonly Handle[]
@@ -39,7 +40,7 @@ export type DecryptParameters = WaitOptions & {
   // whenever it knows them all, or that there are none. See journal/bugs/treasury-denied.md.
   /**
    * Lists that the reader was granted for ever. Those that are not needed are left out. Unless this
-   * is given, a request that is denied looks for its lists on the ledger, and the reader signs it again
+   * is given, a request that is denied looks for its lists on the ledger, and is made again
    * with them. It is then denied only once the whole ledger has been searched, which may take long.
    */
   grants?: readonly (readonly Handle[])[]
@@ -58,6 +59,11 @@ export type DecryptParameters = WaitOptions & {
   // final. See journal/lists-and-paths.md.
   /** The block of the grant. No answer can exist before it is final, so one gateway is asked until then. */
   grantedIn?: bigint
+  // Off by default. Gain: the wallet shows the contract, and the permit opens nothing that others have
+  // granted. Why off: the reader then signs once an hour for each contract. Turn on: when a person's own
+  // wallet signs, for a page that reads one contract. See journal/sessions.md.
+  /** Limits the permit to what this contract has granted. */
+  grantedBy?: Address
   /** The reader. The client's account by default. */
   account?: Account | Address
 }
@@ -80,11 +86,21 @@ export async function decryptLimbs(
   context: Context,
   parameters: DecryptParameters,
   wait: Wait,
-  fold: Terms['fold'],
+  fold: Read['fold'],
 ): Promise<bigint[][]> {
-  const { handles, urgent = [], onValues, grants, expected, grantedIn, account } = parameters
-  const reader = account ?? context.client.account
-  if (!reader) throw new AccountRequiredError()
+  const {
+    handles,
+    urgent = [],
+    onValues,
+    grants,
+    expected,
+    grantedIn,
+    grantedBy: app,
+    account,
+  } = parameters
+  const named = account ?? context.client.account
+  if (!named) throw new AccountRequiredError()
+  const reader = parseAccount(named)
   for (const handle of handles) shapeOf(handle)
 
   await wait.forLedger(context.publicKeys)
@@ -93,39 +109,47 @@ export async function decryptLimbs(
   const finality =
     grantedIn === undefined ? undefined : brieflyUntilFinal(context.ledger, grantedIn, wait.signal)
   const distinct = [...new Set(handles)]
-  const first = distinct.filter((handle) => urgent.includes(handle))
-  const rest = distinct.filter((handle) => !urgent.includes(handle))
-  const batches = [first, rest].flatMap((part) => inBatches(part, MAX_REQUEST_HANDLES))
-  let ledgerTime = 0
-  const sign = (pair: Handle[][], lists: readonly (readonly Handle[])[]) => {
-    const terms = (handles: Handle[]): Terms => ({
-      handles,
-      grants: neededGrants(handles, lists),
-      via: 'any',
-      fold,
-    })
-    const expiry = Math.max(Math.floor(Date.now() / 1000), ledgerTime) + LIFETIME_S
+  const isUrgent = new Set(urgent)
+  const parts = [true, false].map((is) => distinct.filter((handle) => isUrgent.has(handle) === is))
+  const batches = parts.flatMap((part) => inBatches(part, MAX_REQUEST_HANDLES))
+  const fromWallet = <T>(prompt: () => Promise<T>) => {
     wait.signal.throwIfAborted()
-    return wait.forWallet(signRequests(context, parseAccount(reader), pair.map(terms), { expiry }))
-  }
-  const requests: Request[] = []
-  for (const pair of inBatches(batches, 2)) {
     wait.report({ stage: 'signing' })
-    requests.push(...(await sign(pair, grants ?? [])))
+    return wait.forWallet(prompt())
+  }
+  const onLedger = (reads: Read[]) => fromWallet(() => signRequests(context, reader, reads))
+  const directly = async (read: Read) => {
+    const held = context.permits.held(reader, app)
+    const permit = held ? wait.forWallet(held) : fromWallet(() => context.permits.sign(reader, app))
+    return directQuery(await permit, read)
   }
 
+  // Any read could try a permit first. But one that needs the ledger would then cost a second signature.
+  const reads = batches.map(
+    (handles): Read => ({ handles, grants: neededGrants(handles, grants ?? []), fold }),
+  )
+  const isPermanent = grantedIn !== undefined || Boolean(grants?.length)
+  const isFree = reader.type === 'local' && context.permits.held(reader, app) !== undefined
+  const revocable =
+    isPermanent || isFree ? [] : await wait.until(needingTheLedger(context, reader, reads))
+  const signed = new Map<Read, Query>()
+  for (const pair of inBatches(revocable, 2))
+    for (const query of await onLedger(pair)) signed.set(query.read, query)
+  const requests: Query[] = []
+  for (const read of reads) requests.push(signed.get(read) ?? (await directly(read)))
+
   // What is shown is the progress of the first request that is still open.
-  const open = new Map<Request, Progress | undefined>(requests.map((each) => [each, undefined]))
+  const open = new Map<Query, Progress | undefined>(requests.map((each) => [each, undefined]))
   const show = () => {
     const [progress] = open.values()
     if (progress) wait.report(progress)
   }
-  const report = (request: Request, progress: Progress) => {
+  const report = (request: Query, progress: Progress) => {
     if (open.has(request)) open.set(request, progress)
     show()
   }
-  const attempt = async (request: Request, sent = request): Promise<bigint[][]> => {
-    const { handles, grants: shown, expiry } = sent.signed.request
+  const attempt = async (request: Query, sent = request): Promise<bigint[][]> => {
+    const { handles, grants: shown } = sent.read
     const over = new AbortController()
     const signal = AbortSignal.any([wait.signal, over.signal])
     let hasSearched = false
@@ -133,7 +157,7 @@ export async function decryptLimbs(
     // This runs while a denial waits for a higher block, which an idle ledger does not make. The
     // head may be on an abandoned fork, so finding nothing proves nothing.
     const searchEarly = async (): Promise<void> => {
-      const found = await findGrants(context, sent.signed, signal).catch(() => null)
+      const found = await findGrants(context, sent, signal).catch(() => null)
       if (found === null) return sleep(RETRY_PAUSE_MS, signal).then(searchEarly, () => {})
       if (!found || `${found}` === `${shown}`) return
       foundEarly = found
@@ -141,7 +165,7 @@ export async function decryptLimbs(
     }
     try {
       const session = new DecryptSession(context, { signal }, sent, {
-        priority: urgent.includes(at(request.signed.request.handles, 0)) ? 'urgent' : undefined,
+        priority: isUrgent.has(at(handles, 0)) ? 'urgent' : undefined,
         report: (progress) => report(request, progress),
         onDenial: () => {
           if (grants || hasSearched || signal.aborted) return
@@ -155,22 +179,24 @@ export async function decryptLimbs(
       })
       return await session.run().finally(() => over.abort(LEFT_OVER))
     } catch (error) {
-      const signAgain = async (lists: typeof shown) => {
-        report(request, { stage: 'signing' })
-        return attempt(request, at(await sign([handles], lists), 0))
+      const signAgain = async (lists: typeof shown, isDirect = 'permit' in sent.way) => {
+        const read = { ...sent.read, grants: lists }
+        return attempt(request, isDirect ? await directly(read) : at(await onLedger([read]), 0))
       }
       if (foundEarly) return signAgain(foundEarly)
-      // The ledger's time is ahead of this device's. It may be the one that is wrong, and it never goes back.
-      if (error instanceof RequestExpiredError && Date.now() / 1000 <= expiry) {
-        ledgerTime = Math.max(ledgerTime, error.ledgerTime)
+      if (error instanceof NeedsLedger) return signAgain(shown, false)
+      // The ledger's time may be the one that is wrong, but it is the one that counts.
+      if (
+        error instanceof RequestExpiredError &&
+        ('permit' in sent.way || context.permits.now() <= expiryOf(sent))
+      ) {
+        context.permits.setTime(error.ledgerTime)
         return signAgain(shown)
       }
       if (grants || !(error instanceof AccessDeniedError)) throw error
       // A denial ends the request, unless all that it lacked were lists.
       report(request, { stage: 'searching' })
-      const found = await wait.until(
-        findGrants(context, sent.signed, wait.signal).catch(() => shown),
-      )
+      const found = await wait.until(findGrants(context, sent, wait.signal).catch(() => shown))
       if (!found) throw error
       if (`${found}` === `${shown}`) {
         await sleep(RETRY_PAUSE_MS, wait.signal)
@@ -179,17 +205,36 @@ export async function decryptLimbs(
       return signAgain(found)
     }
   }
-  const resolve = async (request: Request) => {
+  const resolve = async (request: Query) => {
     const limbs = await attempt(request)
     open.delete(request)
     show()
-    const { handles } = request.signed.request
+    const { handles } = request.read
     onValues?.(new Map(handles.map((handle, i) => [handle, valueOfLimbs(at(limbs, i))])))
     return limbs
   }
   const opened = await Promise.all(requests.map(resolve))
-  const [asked, limbs] = [batches.flat(), opened.flat()]
-  return handles.map((handle) => at(limbs, asked.indexOf(handle)))
+  const limbs = opened.flat()
+  const places = new Map(batches.flat().map((handle, place) => [handle, place]))
+  return handles.map((handle) => at(limbs, places.get(handle) ?? -1))
+}
+
+/** The reads that are allowed, but not by permanent grants alone. It stops asking where it finds none. */
+async function needingTheLedger(context: Context, { address }: Account, reads: Read[]) {
+  const found: Read[] = []
+  for (const some of inBatches(reads, READS_ASKED_ABOUT)) {
+    const done = new AbortController()
+    const answers = await Promise.race([
+      accessOf(context, address, some),
+      sleep(LEDGER_PATIENCE_MS, done.signal),
+    ])
+      .catch(() => {})
+      .finally(() => done.abort())
+    const revocable = some.filter((_, i) => answers?.[i]?.isAllowed && !answers[i].isPermanent)
+    if (revocable.length === 0) break
+    found.push(...revocable)
+  }
+  return found
 }
 
 const inBatches = <T>(items: T[], size: number): T[][] =>

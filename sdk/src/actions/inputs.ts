@@ -17,7 +17,7 @@ import {
 } from '../errors.ts'
 import type { Handle } from '../handle.ts'
 import { inputSeedOf } from '../network.ts'
-import { inputsIn } from '../program.ts'
+import { batchesIn, inputsIn } from '../program.ts'
 
 export type CheckInputsParameters = {
   /** The contract that the transaction calls. */
@@ -37,7 +37,10 @@ export type InputVerdict = {
   rejected: boolean
 }
 
-type Use = { app: Address; sender: Address; limbs: number; input: Hex }
+type Use = { app: Address; sender: Address } & (
+  | { limbs: number; input: Hex }
+  | { widths: number[]; batch: Hex }
+)
 
 export async function checkInputs(context: Context, parameters: CheckInputsParameters) {
   const { client, ledger, network } = context
@@ -64,9 +67,15 @@ export async function judgeInputs(
   context: Context,
   { logs }: JudgeInputsParameters,
 ): Promise<InputVerdict[]> {
-  const submitted = inputsIn(logs, context.network)
+  const { network } = context
+  const submitted = logs.flatMap((log) => [
+    ...inputsIn([log], network).map((input) => ({ ...input, results: [input.result] })),
+    ...batchesIn([log], network),
+  ])
   const accepted = await areAccepted(context, submitted)
-  return submitted.map(({ result }, i) => ({ handle: result, rejected: !accepted[i] }))
+  return submitted.flatMap(({ results }, i) =>
+    results.map((handle) => ({ handle, rejected: !accepted[i] })),
+  )
 }
 
 async function areAccepted({ ledger, network, engine }: Context, uses: Use[]): Promise<boolean[]> {
@@ -76,15 +85,12 @@ async function areAccepted({ ledger, network, engine }: Context, uses: Use[]): P
   // addresses, but never the same key.
   const publicKeys = await readPublicKeys(ledger, network, 'latest')
   return Promise.all(
-    uses.map(({ app, sender, limbs, input }) => {
-      const context = { chainId: network.chainId, executor, app, sender }
-      return engine('verifyInput', {
-        publicKeys,
-        inputSeed: inputSeedOf(network),
-        context,
-        limbs,
-        input: hexToBytes(input),
-      })
+    uses.map((use) => {
+      const context = { chainId: network.chainId, executor, app: use.app, sender: use.sender }
+      const job = { publicKeys, inputSeed: inputSeedOf(network), context }
+      return 'batch' in use
+        ? engine('verifyBatch', { ...job, widths: use.widths, batch: hexToBytes(use.batch) })
+        : engine('verifyInput', { ...job, limbs: use.limbs, input: hexToBytes(use.input) })
     }),
   )
 }

@@ -6,6 +6,7 @@ import { executorAbi } from '../abi.ts'
 import { readNewest } from '../blocks.ts'
 import type { Context } from '../context.ts'
 import { QuotaNotGrantedError } from '../errors.ts'
+import { newestExecutor } from '../platform.ts'
 import { transact } from '../transact.ts'
 
 const REQUEST_TIMEOUT_MS = 60_000
@@ -37,7 +38,7 @@ export async function getQuota(
     ledger,
     'latest',
     async (at) => {
-      const executor = { address: network.contracts.executor, abi: executorAbi, ...at }
+      const executor = await newestExecutor(ledger, network, at)
       const [sponsor, prices] = await Promise.all([
         readContract(ledger, { ...executor, functionName: 'sponsorOf', args: [address] }),
         readContract(ledger, { ...executor, functionName: 'prices' }),

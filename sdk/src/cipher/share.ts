@@ -54,7 +54,7 @@ export function openShares(job: OpenJob): Opened {
   return { plaintexts }
 }
 
-function readingOf({ publicKeys, requestId, subjects, shares }: OpenJob) {
+export function readingOf({ publicKeys, requestId, subjects, shares }: OpenJob) {
   const reading = new wasm.Reading(publicKeys, requestId)
   for (const { handle, ciphertext, foldedLimbs } of subjects)
     reading.subject(handle, ciphertext, foldedLimbs)

@@ -24,8 +24,8 @@ import {
 const LOOK_UP_TIMEOUT_MS = 16_000
 /** Twice the shares of every key node for a full request of the widest handles. */
 const MAX_REPLY_BYTES = 4 << 20
-/** Far more than a request has stages and answers. Each line can cost its reader a verification. */
-const MAX_LINES = 64
+/** Far more than a read has stages and answers. Each line can cost its reader a verification. */
+export const MAX_LINES = 64
 
 export class GatewayError extends Error {
   override name = 'GatewayError'
@@ -39,17 +39,26 @@ export class GatewayError extends Error {
   }
 }
 
+/** Values that open together. */
+export type Read = {
+  handles: Handle[]
+  /** The lists of the permanent grants that it relies on. */
+  grants: Handle[][]
+  fold: 'none' | 'high'
+}
+
+export type SignedPermit = {
+  permit: { account: Address; sessionKey: Hex; app: Address; expiresAt: number; gateways: Hex }
+  signature: Hex
+}
+
+/** Shows one gateway that a call comes from the permit's owner. */
+export type Ticket = { secret: Hex; others: Hex[] }
+
+export type DirectReads = { permit: SignedPermit; ticket: Ticket; reads: Read[] }
+
 export type SignedRequest = {
-  request: {
-    reader: Address
-    handles: Handle[]
-    public_key: Hex
-    expiry: number
-    /** The lists of the permanent grants that the request relies on. */
-    grants: Handle[][]
-    via: 'any' | 'ledger'
-    fold: 'none' | 'high'
-  }
+  request: Read & { reader: Address; public_key: Hex; expiry: number; via: 'ledger' }
   /** For one of a pair, it is followed by the request's place and the other's struct hash. */
   signature: Hex
 }
@@ -63,10 +72,8 @@ const decryptUpdate = object({
         object({
           key_node: number,
           epoch: number,
-          block: orNull(number),
+          key: orNull(object({ key: hash, signature: hex })),
           sealed: hex,
-          signature: hex,
-          path: orNull(hex),
         }),
       ),
     }),
@@ -74,10 +81,16 @@ const decryptUpdate = object({
 })
 export type DecryptUpdate = ReturnType<typeof decryptUpdate>
 
-export type DecryptCall = SignedRequest & {
-  /** How many other gateways are waited for. This one gives each of them a head start. */
+export type DecryptCall = {
+  ask: { direct: DirectReads } | { ledger: SignedRequest }
+  /** The seats of key nodes that have been heard already, or are known to lie. */
+  skip: number[]
+  /** How many other gateways are waited for. A call with any waits behind first calls. */
   hedge: number
 }
+
+/** Which of a call's reads a line is about. */
+const place = object({ read: nullable(number) })
 
 const problem = object({ error: text, message: text, retry_after_ms: nullable(number) })
 
@@ -128,16 +141,28 @@ export class Gateway {
     readonly signal: AbortSignal,
   ) {}
 
-  /** The reply's lines, as they come. It has no time-out, and leaving the loop hangs up. */
+  /** The lines of the reply to one read, as they come. It has no time-out, and leaving the loop hangs up. */
   async *decrypt(call: DecryptCall): AsyncGenerator<DecryptUpdate> {
+    for await (const { line } of this.decryptAll(call, 1)) {
+      if (line instanceof GatewayError) throw line
+      yield line
+    }
+  }
+
+  /** The same for a call with so many reads. A refusal of one of them is a line like any other. */
+  async *decryptAll(call: DecryptCall, reads: number) {
     const hangUp = new AbortController()
     try {
       let count = 0
       const reply = await this.#send('/v1/decrypt', hangUp.signal, call, BINARY)
       for await (const json of reply.isBinary ? framesOf(reply.bytes()) : linesOf(reply.text())) {
-        if (++count > MAX_LINES) throw new Error('its reply has too many lines')
-        if ((json as { error?: unknown } | null)?.error) throw refusal(json)
-        yield decryptUpdate(json)
+        if (++count > MAX_LINES * reads) throw new Error('its reply has too many lines')
+        const { read } = place(json)
+        const line = (json as { error?: unknown } | null)?.error
+          ? refusal(json)
+          : decryptUpdate(json)
+        if (line instanceof GatewayError && read === null) throw line
+        yield { read: read ?? 0, line }
       }
     } catch (error) {
       throw this.#failure(error)

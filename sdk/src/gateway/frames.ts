@@ -13,6 +13,8 @@ const MAX_FRAME_BYTES = 2 << 20
 /** No honest gateway passes on longer ciphertexts. A bad one could have them hashed again and again. */
 const MAX_REPEATED_BYTES = 33 * 8 * 192
 
+type AnswerKey = { key: Hex; signature: Hex }
+
 /** Gives each frame as the JSON line that it stands for. */
 export async function* framesOf(
   body: ReadableStreamDefaultReader<Uint8Array>,
@@ -32,6 +34,7 @@ export async function* framesOf(
   }
 
   let latest: Hex[] = []
+  const keys = new Map<number, AnswerKey>()
   for (let head = await take(HEAD_BYTES); head; head = await take(HEAD_BYTES)) {
     const [kind, size] = [head[0], new DataView(head.buffer).getUint32(0) & 0xffffff]
     if (size > MAX_FRAME_BYTES) throw new Error('its reply is too long')
@@ -47,6 +50,11 @@ export async function* framesOf(
       if (group.ciphertexts.length > 0) latest = group.ciphertexts
       else if (bytesIn(latest) <= MAX_REPEATED_BYTES) group.ciphertexts = latest
       else throw malformed()
+      for (const share of group.shares) {
+        share.key ??= keys.get(share.key_node)
+        if (!share.key) throw malformed()
+        keys.set(share.key_node, share.key)
+      }
     }
     yield update
   }
@@ -57,7 +65,7 @@ const malformed = () => new Error('its reply has a malformed frame')
 
 /** The fields are read in this order. */
 const updateOf = (from: Postcard) => ({
-  id: from.hex(),
+  read: from.byte(),
   stage: STAGES[from.number()],
   block: from.byte() ? from.number() : null,
   answers: from.list(() => ({
@@ -65,10 +73,8 @@ const updateOf = (from: Postcard) => ({
     shares: from.list(() => ({
       key_node: from.byte(),
       epoch: from.number(),
-      block: from.number(),
+      key: from.byte() ? { key: from.hex(), signature: from.hex() } : undefined,
       sealed: from.hex(),
-      signature: from.hex(),
-      path: from.hex(),
     })),
   })),
 })

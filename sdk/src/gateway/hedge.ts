@@ -94,9 +94,14 @@ export class Hedge {
     const askedMs = Math.min(limit?.retryAfterMs ?? 0, MAX_PAUSE_MS)
     const pauseMs = Math.max(gateway.calledMs + gateway.pauseMs - nowMs, askedMs, FIRST_PAUSE_MS)
     const isFirstEnd = gateway.pauseMs === FIRST_PAUSE_MS
-    gateway.dueMs = nowMs + pauseMs * (1 + jitter * (GROWTH - 1))
-    gateway.pauseMs = Math.min(gateway.pauseMs * GROWTH, MAX_PAUSE_MS)
     gateway.waiting = limit && 'rate_limited'
+    // Refusing costs a gateway too. So a reader whom all keep away calls one in each longest pause, and not each.
+    const full = this.#gateways.filter(({ waiting }) => waiting === 'rate_limited').length
+    const isCrowded =
+      limit && Math.max(askedMs, gateway.pauseMs) === MAX_PAUSE_MS && full >= ENOUGH_GATEWAYS
+    gateway.dueMs =
+      nowMs + pauseMs * (isCrowded ? ENOUGH_GATEWAYS : 1) * (1 + jitter * (GROWTH - 1))
+    gateway.pauseMs = Math.min(gateway.pauseMs * GROWTH, MAX_PAUSE_MS)
     if (isFirstEnd) this.#scheduleRest(nowMs)
   }
 

@@ -12,11 +12,15 @@ import { Hedge } from './hedge.ts'
 /** One call to one gateway. */
 export type Call = {
   gateway: Gateway
+  /** Its place in the network file. */
+  index: number
   /** How many other calls were open when this one began. */
   hedge: number
   onStage: (stage: Stage | 'ready') => void
   /** Names the gateway, and has later requests call it last. The call goes on. */
   blame: (reason: string) => void
+  /** Has this gateway called again after a pause, as if this call had ended. It may still give the result. */
+  park: () => void
 }
 
 export type Race<T> = {
@@ -97,10 +101,20 @@ class Caller<T> {
       this.#hedge.onStage(rank, stage)
       this.#report()
     }
-    const outcome = await this.race.call({ gateway, hedge, onStage, blame }).catch((error) => {
-      if (error instanceof GatewayError) return error
-      throw error
-    })
+    let isParked = false
+    const park = () => {
+      if (isParked) return
+      isParked = true
+      this.#ends.set(rank, undefined)
+      this.#hedge.onEnd(rank, undefined, this.#nowMs(), Math.random())
+      queueMicrotask(() => this.race.signal.aborted || this.callDue())
+    }
+    const outcome = await this.race
+      .call({ gateway, index, hedge, onStage, blame, park })
+      .catch((error) => {
+        if (error instanceof GatewayError) return error
+        throw error
+      })
     this.race.signal.throwIfAborted()
     if (outcome !== undefined && !(outcome instanceof GatewayError)) {
       gateways.prefer(index)
@@ -108,7 +122,7 @@ class Caller<T> {
     }
     const error = outcome as GatewayError | undefined
     if (error && error.problem !== 'rate_limited') blame(error.message)
-    this.#onEnd(rank, error)
+    if (!isParked) this.#onEnd(rank, error)
   }
 
   #onEnd(rank: number, error: GatewayError | undefined) {

@@ -3,25 +3,25 @@
 import { readFileSync } from 'node:fs'
 import { type Address, bytesToHex, type Hex, hexToBytes } from 'viem'
 import { describe, expect, test } from 'vitest'
+import type { Unsealed, UnsealJob } from '../../src/cipher/answer.ts'
 import { valueOfLimbs } from '../../src/cipher/carries.ts'
 import type * as decode from '../../src/cipher/decode.ts'
 import type * as input from '../../src/cipher/input.ts'
-import type { SealingKey } from '../../src/cipher/seal.ts'
 import type { Opened, OpenJob, Subject } from '../../src/cipher/share.ts'
 import { shapeOf } from '../../src/handle.ts'
 import { at } from '../../src/lists.ts'
 
 type Cipher = Pick<typeof decode, 'decodeLimbs'> &
-  typeof input & {
+  Pick<typeof input, 'encryptInput' | 'verifyInput'> & {
     checkShares(job: OpenJob): number[]
     openShares(job: OpenJob): Opened
-    unseal(key: SealingKey, request: Hex, keyNode: number, sealed: Hex): Uint8Array
+    openAnswers(job: UnsealJob): Unsealed[]
   }
 
 export const read = (name: string) =>
   JSON.parse(readFileSync(new URL(`../../../vectors/${name}.json`, import.meta.url), 'utf8'))
 
-type Answer = { key_node: number; sealed: Hex; share: Hex }
+type Answer = { key_node: number; answer_key: Hex; channel: Hex; sealed: Hex; share: Hex }
 
 const cipher: {
   public_keys: Hex
@@ -56,7 +56,7 @@ function job(answers = decryption.answers): OpenJob {
 }
 
 export function testCipher({
-  unseal,
+  openAnswers,
   checkShares,
   openShares,
   decodeLimbs,
@@ -64,18 +64,30 @@ export function testCipher({
   verifyInput,
 }: Cipher) {
   describe('decryption', () => {
-    const key = {
-      publicKey: hexToBytes(decryption.public_key),
-      secretKey: hexToBytes(decryption.secret_key),
-    }
     const everyone = { wrongKeyNodes: decryption.answers.map(({ key_node }) => key_node) }
 
     test('sealed answers open to their shares, and only as the key node that sealed them', () => {
-      for (const { key_node, sealed, share } of decryption.answers) {
-        const opened = unseal(key, decryption.request_id, key_node, sealed)
-        expect(bytesToHex(opened)).toBe(share)
-        expect(() => unseal(key, decryption.request_id, key_node + 1, sealed)).toThrow()
-      }
+      const open = (shift: number, channel?: Uint8Array) =>
+        openAnswers({
+          ...job(),
+          secretKey: hexToBytes(decryption.secret_key),
+          answers: decryption.answers.map(({ key_node, answer_key, sealed }) => ({
+            keyNode: key_node + shift,
+            answerKey: hexToBytes(answer_key),
+            sealed: hexToBytes(sealed),
+            channel,
+          })),
+        }).map(({ channel, share }) => ({
+          channel: bytesToHex(channel),
+          share: share && bytesToHex(share),
+        }))
+      expect(decryption.answers).toMatchObject(open(0))
+      expect(open(1).filter(({ share }) => share)).toEqual([])
+      const [first, ...others] = open(0, hexToBytes(at(decryption.answers, 0).channel))
+      expect([first?.share, others.filter(({ share }) => share)]).toEqual([
+        decryption.answers[0]?.share,
+        [],
+      ])
     })
 
     test('shares combine to the values, negative ones too', () => {

@@ -7,6 +7,8 @@ import { createInterface } from 'node:readline'
 import { Readable } from 'node:stream'
 import { text } from 'node:stream/consumers'
 import { onTestFinished } from 'vitest'
+import type { Network } from '../../src/index.ts'
+import { at } from '../../src/lists.ts'
 
 // biome-ignore lint/suspicious/noExplicitAny: an adversary is not bound by the API's types
 export type Json = any
@@ -56,6 +58,13 @@ export async function serve(listener: RequestListener): Promise<string> {
   })
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`
 }
+
+/** These as a network's gateways. Any that is not one of its own stands before the first, and takes its tickets. */
+export const gatewaysAt = ({ gateways }: Network, urls: string[]): Network['gateways'] =>
+  urls.map((url) => ({ ...(gateways.find((it) => it.url === url) ?? at(gateways, 0)), url }))
+
+/** What a call to `/v1/decrypt` asks for first, whichever way it goes. */
+export const readOf = ({ ask }: Json) => ask?.direct?.reads[0] ?? ask?.ledger.request
 
 /** An address at which connections are refused. */
 export const DEAD = 'http://127.0.0.1:2'

@@ -1,23 +1,20 @@
-//! Streams to key nodes, for those who go around the gateways. They keep within their credit, since a stream that
-//! does not is closed before its wants are looked at.
+//! Calls to key nodes, for those who go around the gateways.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use tokio::sync::mpsc;
-use tokio::time::sleep;
-use tokio_util::task::AbortOnDropHandle;
-use veilpay_node::{Inbox, Outbox, Peer};
-use veilpay_protocol::stream::{Shares, Want, WantShares};
-use veilpay_protocol::{Class, PerClass, RequestId};
+use tokio::sync::Semaphore;
+use veilpay_node::Peer;
+use veilpay_protocol::gateway::{Ask, DecryptCall};
+use veilpay_protocol::shares::{AskShares, MAX_BATCH_ASKS, MAX_BATCH_LIMBS, ShareAsk, Warrant};
+use veilpay_protocol::{Class, Network, RequestId};
 
-const RECONNECT_PAUSE: Duration = Duration::from_millis(300);
-/// Wants that may wait for credit. Beyond that the oldest gives way.
-const BACKLOG: usize = 256;
+/// Beyond so many open calls to one key node, further ones are not made.
+const OPEN_CALLS: usize = 32;
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// How many wants the test rig itself has sent to key nodes. Clones count together.
+/// How many asks the test rig itself has had answered or refused by key nodes. Clones count together.
 #[derive(Clone, Debug, Default)]
 pub struct RigAsks(Arc<AtomicU64>);
 
@@ -25,128 +22,87 @@ impl RigAsks {
     pub fn count(&self) -> u64 {
         self.0.load(Ordering::Relaxed)
     }
+
+    pub(crate) fn add(&self, asks: usize) {
+        self.0.fetch_add(asks as u64, Ordering::Relaxed);
+    }
 }
 
-/// One stream, and the credit that it has left.
-pub(crate) struct ShareStream {
-    outbox: Outbox<WantShares>,
-    inbox: Inbox<Shares>,
-    credit: i64,
+/// What a gateway would show key nodes for a call's first read.
+pub fn warrant_of(call: DecryptCall) -> Warrant {
+    match call.ask {
+        Ask::Direct(mut direct) => {
+            Warrant::Permit { permit: direct.permit, read: direct.reads.swap_remove(0) }
+        }
+        Ask::Ledger(signed) => Warrant::Ledger(signed.request),
+    }
+}
+
+/// What shares for this are bound to.
+pub fn id_of(warrant: &Warrant, network: &Network) -> RequestId {
+    match warrant {
+        Warrant::Permit { permit, read } => read.id(permit.permit.id(network)),
+        Warrant::Ledger(request) => request.id(network),
+    }
+}
+
+/// As few batches as the rules allow.
+pub(crate) fn batches(class: Class, block: u64, asks: impl IntoIterator<Item = ShareAsk>) -> Vec<AskShares> {
+    let (mut batches, mut limbs) = (Vec::<AskShares>::new(), 0);
+    for ask in asks {
+        let cost = ask.cost();
+        match batches.last_mut() {
+            Some(batch) if limbs < MAX_BATCH_LIMBS && batch.asks.len() < MAX_BATCH_ASKS => {
+                batch.asks.push(ask.into());
+                limbs += cost;
+            }
+            _ => {
+                batches.push(AskShares::new(class, block, [ask]));
+                limbs = cost;
+            }
+        }
+    }
+    batches
+}
+
+type OnAnswer = dyn Fn(usize, &Warrant) + Send + Sync;
+
+/// One caller's way to each key node.
+pub struct Intruders {
+    key_nodes: Vec<(Peer, Arc<Semaphore>)>,
     asks: RigAsks,
+    on_answer: Arc<OnAnswer>,
 }
-
-impl ShareStream {
-    pub async fn open(key_node: &Peer, class: Class, asks: &RigAsks) -> Option<Self> {
-        let (outbox, inbox) = key_node.subscribe(class).await.ok()?;
-        Some(Self { outbox, inbox, credit: 0, asks: asks.clone() })
-    }
-
-    /// Adds as many of `wants` as there is credit for. `None` once the stream has ended.
-    pub async fn send(
-        &mut self,
-        cancel: Vec<RequestId>,
-        mut wants: impl FnMut() -> Option<Want>,
-    ) -> Option<()> {
-        let mut message = WantShares { cancel, add: Vec::new() };
-        while self.credit > 0
-            && let Some(want) = wants()
-        {
-            self.credit = self.credit.saturating_sub_unsigned(want.credit());
-            message.add.push(want);
-        }
-        let added = message.add.len() as u64;
-        if message != WantShares::default() {
-            self.outbox.send(message).await.then_some(())?;
-        }
-        self.asks.0.fetch_add(added, Ordering::Relaxed);
-        Some(())
-    }
-
-    pub async fn recv(&mut self) -> Option<Shares> {
-        let push = self.inbox.recv().await?;
-        self.credit = self.credit.saturating_add_unsigned(push.credit);
-        Some(push)
-    }
-}
-
-/// Keeps one stream open to one key node, until it is dropped.
-struct Intruder {
-    messages: mpsc::Sender<WantShares>,
-    _task: AbortOnDropHandle<()>,
-}
-
-impl Intruder {
-    pub fn start(
-        key_node: Peer,
-        class: Class,
-        asks: RigAsks,
-        mut on_answer: impl FnMut(RequestId) + Send + 'static,
-    ) -> Self {
-        let (messages, mut queued) = mpsc::channel(BACKLOG);
-        let task = tokio::spawn(async move {
-            loop {
-                if let Some(stream) = ShareStream::open(&key_node, class, &asks).await {
-                    converse(stream, &mut queued, &mut on_answer).await;
-                }
-                sleep(RECONNECT_PAUSE).await;
-            }
-        });
-        Self { messages, _task: AbortOnDropHandle::new(task) }
-    }
-
-    /// It never waits. What a key node that is away has no room for is lost.
-    pub fn send(&self, message: WantShares) {
-        _ = self.messages.try_send(message);
-    }
-}
-
-async fn converse(
-    mut stream: ShareStream,
-    queued: &mut mpsc::Receiver<WantShares>,
-    on_answer: &mut impl FnMut(RequestId),
-) -> Option<()> {
-    let mut backlog = VecDeque::new();
-    loop {
-        let cancel = tokio::select! {
-            push = stream.recv() => {
-                push?.answers.iter().for_each(|&(id, _)| on_answer(id));
-                Vec::new()
-            }
-            message = queued.recv() => {
-                let WantShares { cancel, add } = message?;
-                backlog.extend(add);
-                backlog.drain(..backlog.len().saturating_sub(BACKLOG));
-                cancel
-            }
-        };
-        stream.send(cancel, || backlog.pop_front()).await?;
-    }
-}
-
-/// One stream of each class to each key node.
-pub struct Intruders(PerClass<Vec<Intruder>>);
 
 impl Intruders {
-    /// `on_answer` is told which key node answered which request.
-    pub fn start(
-        key_nodes: &[Peer],
+    /// `on_answer` is told which key node gave a share for what.
+    pub fn new(
+        key_nodes: Vec<Peer>,
         asks: &RigAsks,
-        on_answer: impl Fn(usize, RequestId) + Clone + Send + 'static,
+        on_answer: impl Fn(usize, &Warrant) + Send + Sync + 'static,
     ) -> Self {
-        Self(PerClass::new(|class| {
-            let start = |(index, key_node): (usize, &Peer)| {
-                let on_answer = on_answer.clone();
-                Intruder::start(key_node.clone(), class, asks.clone(), move |id| on_answer(index, id))
-            };
-            key_nodes.iter().enumerate().map(start).collect()
-        }))
+        let key_nodes =
+            key_nodes.into_iter().map(|peer| (peer, Arc::new(Semaphore::new(OPEN_CALLS)))).collect();
+        Self { key_nodes, asks: asks.clone(), on_answer: Arc::new(on_answer) }
     }
 
-    pub fn send(&self, class: Class, message: &WantShares) {
-        self.0[class].iter().for_each(|intruder| intruder.send(message.clone()));
+    /// Tells every key node that `block` allows these. It never waits.
+    pub fn send(&self, class: Class, block: u64, asks: impl IntoIterator<Item = ShareAsk>) {
+        for batch in batches(class, block, asks) {
+            (0..self.key_nodes.len()).for_each(|key_node| self.send_to(key_node, batch.clone()));
+        }
     }
 
-    pub fn send_to(&self, key_node: usize, class: Class, message: WantShares) {
-        self.0[class][key_node].send(message);
+    pub fn send_to(&self, key_node: usize, batch: AskShares) {
+        let ((peer, places), asks, on_answer) =
+            (self.key_nodes[key_node].clone(), self.asks.clone(), self.on_answer.clone());
+        let Ok(place) = places.try_acquire_owned() else { return };
+        tokio::spawn(async move {
+            let Ok(shares) = peer.call(&batch, CALL_TIMEOUT).await else { return };
+            asks.add(batch.asks.len());
+            let answered = batch.asks.iter().zip(shares.answers).filter(|(_, answer)| answer.is_ok());
+            answered.for_each(|(ask, _)| on_answer(key_node, &ask.warrant));
+            drop(place);
+        });
     }
 }

@@ -1,7 +1,8 @@
 //! Inflicts and heals faults on a running network.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::process::ExitStatus;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -37,6 +38,14 @@ pub struct Saboteur {
     /// The replicas that faults on the ledger's nodes really hit, oldest first.
     victims: parking_lot::Mutex<BTreeMap<(NodeId, FaultKind), VecDeque<NodeId>>>,
     pub(crate) retired: parking_lot::Mutex<BTreeSet<NodeId>>,
+}
+
+/// Whether a node has ended as an operator does that has lost its seat for lying.
+pub(crate) fn is_barred(id: NodeId, faults: &[FaultKind], status: ExitStatus, log: &Path) -> bool {
+    let lies = faults.iter().any(|kind| matches!(kind, FaultKind::Lie | FaultKind::Equivocate));
+    let is_unseated =
+        || std::fs::read_to_string(log).is_ok_and(|log| log.contains("its own seat has changed hands"));
+    id.role == Role::Operator && lies && status.code() == Some(3) && is_unseated()
 }
 
 impl Saboteur {
@@ -129,7 +138,12 @@ impl Saboteur {
 
     /// The nodes that ended with no fault to blame, and how.
     pub fn casualties(&self) -> Vec<String> {
-        let casualty = |&id| Some(format!("{id} ended by itself with {}", self.net.exit_status(id)?));
+        let casualty = |&id| {
+            let faults = self.exposure.get(&id).map_or(&[][..], Vec::as_slice);
+            let log = self.net.plan().node(id).log_file();
+            let status = self.net.exit_status(id).filter(|&status| !is_barred(id, faults, status, &log))?;
+            Some(format!("{id} ended by itself with {status}"))
+        };
         self.ailments.keys().filter_map(casualty).collect()
     }
 

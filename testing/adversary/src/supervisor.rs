@@ -206,7 +206,11 @@ impl Supervisor {
         let ids: Vec<_> = self.nodes.lock().keys().copied().collect();
         for id in ids {
             self.switch(id).change(|conduct| conduct.pester = false);
-            self.nodes.lock().get_mut(&id).into_iter().for_each(|node| self.note(node.check_alive(id)));
+            self.nodes
+                .lock()
+                .get_mut(&id)
+                .into_iter()
+                .for_each(|node| self.note(node.check_alive(id, &self.faults_of(id))));
             if id.role == Role::Ledger {
                 self.note(self.change(id, |ailments| *ailments = Ailments::default()));
             }
@@ -345,7 +349,7 @@ impl Supervisor {
         }
         if now.is_down() {
             // Killing it would hide that it had died already.
-            self.note(node.check_alive(id));
+            self.note(node.check_alive(id, &self.faults_of(id)));
             node.process = None;
         } else if before.is_down() {
             node.process = Some(self.spawn(&node.launch)?);
@@ -380,8 +384,10 @@ impl Node {
         self.process.iter_mut().for_each(|process| process.signal(signal));
     }
 
-    fn check_alive(&mut self, id: NodeId) -> Result<()> {
+    fn check_alive(&mut self, id: NodeId, faults: &[FaultKind]) -> Result<()> {
         let ended = self.process.as_mut().and_then(Process::exit_status);
+        let ended =
+            ended.filter(|&status| !crate::saboteur::is_barred(id, faults, status, &self.launch.log_file));
         ended.map_or(Ok(()), |status| Err(anyhow::anyhow!("{id} ended by itself with {status}")))
     }
 

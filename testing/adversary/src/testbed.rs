@@ -8,8 +8,10 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
+use veilpay_chain::Tag;
 use veilpay_checker::{Record, Recorder};
 use veilpay_localnet::{Ledger, Localnet, NodeId, Options, Plan};
+use veilpay_protocol::Network;
 use veilpay_scenario::{Pad, Role, Scenario};
 
 use crate::behaviour::{Signer, prowl};
@@ -50,22 +52,29 @@ impl Testbed {
             }
         }
         let mut plan = Plan::new(dir, options)?;
-        let handovers = succession::plan(scenario, &mut plan)?;
         let spares =
             (0..scenario.spares).map(|_| plan.add_newcomer(Role::Operator)).collect::<Result<_>>()?;
-        let testbed =
-            Self { handovers, spares, ..Self::launch(plan, exposure, scenario.pad, recorder).await? };
-        // They compute nothing of set-up, so their pad is on from the start.
-        for &spare in &testbed.spares {
-            testbed.net().set_pad(spare.index, scenario.pad)?;
-            testbed.net().start(spare)?;
-        }
-        Ok(testbed)
+        let handovers = succession::plan(scenario, &mut plan)?;
+        Ok(Self {
+            handovers,
+            ..Self::launch_with_spares(plan, spares, exposure, scenario.pad, recorder).await?
+        })
     }
 
     /// Starts any planned network, for faults that are inflicted by hand through the [`Saboteur`].
     /// `pad` is what operations will cost on an operator that is not slow.
-    pub async fn launch(plan: Plan, mut exposure: Exposure, pad: Pad, recorder: Recorder) -> Result<Self> {
+    pub async fn launch(plan: Plan, exposure: Exposure, pad: Pad, recorder: Recorder) -> Result<Self> {
+        Self::launch_with_spares(plan, Vec::new(), exposure, pad, recorder).await
+    }
+
+    /// The same, and the key nodes admit these first newcomers of the plan.
+    pub async fn launch_with_spares(
+        plan: Plan,
+        spares: Vec<NodeId>,
+        mut exposure: Exposure,
+        pad: Pad,
+        recorder: Recorder,
+    ) -> Result<Self> {
         // Any replica may be the one that leads when a fault begins.
         let replicas: Vec<_> = plan.nodes_of(Role::Ledger).map(|node| node.id).collect();
         let kinds: Vec<_> = replicas.iter().filter_map(|id| exposure.get(id)).flatten().copied().collect();
@@ -74,7 +83,14 @@ impl Testbed {
         let net = plan.start().await?;
         rig.arm(&net);
         rig.start_pesterers(&net, &exposure)?;
-        let witness = Witness::start(net.network().clone(), net.rpc().clone(), recorder.clone());
+        let mut network = Network::clone(net.network());
+        if !spares.is_empty() {
+            // They compute nothing of set-up, so their pad is on from the start.
+            spares.iter().try_for_each(|spare| net.set_pad(spare.index, pad))?;
+            net.admit_spares(&spares).await?;
+            network.spares = net.rpc().sitting_with_urls(&network, Tag::Finalized, |_| true).await?.spares;
+        }
+        let witness = Witness::start(network.into(), net.rpc().clone(), recorder.clone());
         let saboteur = Arc::new(Saboteur::new(net, rig, exposure, pad, recorder.clone()));
         Ok(Self {
             saboteur,
@@ -82,7 +98,7 @@ impl Testbed {
             witness: Mutex::new(Some(witness)),
             schedule: Mutex::default(),
             handovers: Vec::new(),
-            spares: Vec::new(),
+            spares,
         })
     }
 
@@ -90,7 +106,7 @@ impl Testbed {
         &self.saboteur.net
     }
 
-    /// The operators that run without a seat.
+    /// The operators that began as spares.
     pub fn spares(&self) -> &[NodeId] {
         &self.spares
     }

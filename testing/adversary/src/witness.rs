@@ -51,16 +51,19 @@ struct Fetched {
 }
 
 impl Witness {
-    /// Starts to watch finality.
+    /// Starts to watch finality. `network` lists the spares that will be admitted.
     pub fn start(network: Arc<Network>, ledger: Rpc, recorder: Recorder) -> Self {
         recorder.record(Record::Setup(Setup {
             chain_id: network.chain_id,
             executor: network.contracts.executor,
             decryption: network.contracts.decryption,
+            second_executor: network.contracts.second.map(|it| it.executor),
+            second_decryption: network.contracts.second.map(|it| it.decryption),
             committees: network.contracts.committees,
             checkpoints: network.contracts.checkpoints,
             operators: network.operators.iter().map(|operator| operator.address).collect(),
             operator_quorum: network.operators.threshold as u8,
+            spares: network.spares.iter().map(|spare| spare.address).collect(),
             key_nodes: network.key_nodes.iter().map(|node| node.address).collect(),
             key_threshold: network.key_nodes.threshold as u8,
         }));

@@ -193,7 +193,7 @@ export const ACTS: { [name: string]: Act } = {
   },
 
   async 'six lying operators, lying key nodes and an empty disk'(stage, dice) {
-    const { cluster, record, readers } = stage
+    const { cluster, record } = stage
     await cluster.ready()
     const [source, novice, ...seats] = dice.sample(cluster.all('operator'), 8) as [
       Member,
@@ -204,7 +204,7 @@ export const ACTS: { [name: string]: Act } = {
     record.liars.push(...[...seats, ...keySeats].map(({ name }) => name))
     await cluster.kill([...seats, ...keySeats])
     const gateway = must(cluster.all('gateway')[1])
-    const keyLiars = await startLyingKeyNodes(record, keySeats, keySource, gateway, readers.asked)
+    const keyLiars = await startLyingKeyNodes(record, keySeats, keySource, gateway)
     for (const manner of ['collude', 'bait'] as const) {
       const liars = await Promise.all(seats.map((seat) => startLiar(record, seat, source, manner)))
       await sleep(4000)

@@ -34,18 +34,17 @@ export async function votesAmiss(node: Pick<Member, 'url' | 'get'>, add: Hex[], 
     streams.results,
     { url: node.url, class: 'covered' },
     ({ votes }) => {
-      if (!votes) return
       first ??= node.get('/v1/status').then(
         // By now it may have caught up, so its present head is not enough.
         ({ head, head_at_first_push }) =>
-          head >= finalized && (head_at_first_push ?? -1) >= finalized ? 0 : votes.votes.length,
-        () => votes.votes.length,
+          head >= finalized && (head_at_first_push ?? -1) >= finalized ? 0 : votes.length,
+        () => votes.length,
       )
-      for (const { handle } of votes.votes) owed.delete(handle)
+      for (const { handle } of votes) owed.delete(handle)
       if (owed.size === 0) stream.close()
     },
   )
-  stream.send({ cancel: [], standBy: [], add, fetch: [] })
+  stream.send({ cancel: [], add: add.map((handle) => [handle]) })
   const patience = setTimeout(() => stream.close(), FIRST_REPLY_MS)
   await stream.closed
   clearTimeout(patience)
@@ -107,16 +106,12 @@ export const ENCORES: { [name: string]: Act } = {
       ...operators.map((node) =>
         firstReply(stage, node, () => votesAmiss(node, handles, finalized)),
       ),
-      // A key node does not say that a block is not final. It takes the stream, and stays silent.
+      // A key node refuses every batch until it has caught up, an empty one too.
       ...keyNodes.map((node) =>
         firstReply(stage, node, async () => {
-          const stream = await subscribe(
-            streams.shares,
-            { url: node.url, class: 'covered' },
-            () => {},
-          )
-          const status = await node.get('/v1/status').finally(() => stream.close())
-          return requests.filter(({ block }) => block > status.finalized).length
+          const empty = { class: 'covered', block: 0, asks: [], accusations: [] }
+          const shares = await ask(node.url, calls.shares, empty)
+          return requests.filter(({ block }) => block > shares.finalized).length
         }),
       ),
       sleep(4000).then(() => cluster.restore(victims)),
@@ -137,6 +132,7 @@ export const ENCORES: { [name: string]: Act } = {
     await sleep(2000)
     cluster.note('partition', minority)
     for (const link of links) link.cut()
+    for (const node of minority) node.isAcross = true
     try {
       await sleep(500)
       // The majority has 9 key nodes and 13 operators, so one vote too few is all that stops it.
@@ -147,6 +143,7 @@ export const ENCORES: { [name: string]: Act } = {
       })
     } finally {
       for (const link of links) link.heal()
+      for (const node of minority) node.isAcross = false
     }
     await sleep(4000)
   },
@@ -201,7 +198,7 @@ export const ENCORES: { [name: string]: Act } = {
     record.liars.push(...seats.map(({ name }) => name))
     await cluster.kill(seats)
     const gateway = must(cluster.all('gateway')[2])
-    const liars = await startLyingKeyNodes(record, seats, source, gateway, readers.asked)
+    const liars = await startLyingKeyNodes(record, seats, source, gateway)
     cluster.note('tamper', gateways)
     readers.tampering = { urls: gateways.map(({ url }) => url), dice: dice.fork('lies') }
     await sleep(7000)

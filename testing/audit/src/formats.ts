@@ -11,7 +11,9 @@ import {
   slice,
 } from 'viem'
 import type { RunRecord, Vote } from './record.ts'
+import type { Reading } from './sealing.ts'
 import { hex, must, sha256, unhex } from './util.ts'
+import type { Asked, Request, Warrant } from './wire.ts'
 
 export const OPERATORS = 20
 export const QUORUM = 14
@@ -35,9 +37,10 @@ export const networkAbi = parseAbi([
   'function sitting() view returns (Roster operators, Ceremony keyNodes)',
 ])
 
+export const decryptionAbi = parseAbi(['function requestedAt(bytes32 id) view returns (uint64)'])
+
 export const quotasAbi = parseAbi([
   'function setQuota(address sponsor, uint64 capacityMs, uint64 refillMsPerSecond)',
-  'function forward(address executor, bytes data)',
 ])
 
 export const probeAbi = parseAbi([
@@ -143,10 +146,12 @@ export function handleOf(
   return word(((hash >> 56n) << 56n) | (BigInt(limbs) << 48n) | bound)
 }
 
-export function rootOf(manifest: Vote[]): Hex {
+/** From the leaves up to the root. */
+function levelsOf(manifest: Vote[]): Buffer[][] {
   let level = manifest.map(({ handle, digest }) =>
     sha256(Buffer.of(0), unhex(handle), unhex(digest)),
   )
+  const levels = [level]
   while (level.length > 1) {
     const above = []
     for (let i = 0; i < level.length; i += 2) {
@@ -154,8 +159,24 @@ export function rootOf(manifest: Vote[]): Hex {
       above.push(pair.length === 2 ? sha256(Buffer.of(1), ...pair) : must(pair[0]))
     }
     level = above
+    levels.push(level)
   }
-  return hex(level[0] ?? Buffer.alloc(32))
+  return levels
+}
+
+export const rootOf = (manifest: Vote[]): Hex =>
+  hex(levelsOf(manifest).at(-1)?.[0] ?? Buffer.alloc(32))
+
+/** The siblings from one vote up to the root, end to end. */
+export const pathOf = (votes: Vote[], index: number): Hex =>
+  hex(Buffer.concat(levelsOf(votes).flatMap((level, height) => level[(index >> height) ^ 1] ?? [])))
+
+/** One vote for all of a read's handles. */
+export function listVote(handles: Hex[], digests: Hex[]): Vote {
+  if (handles.length === 1) return { handle: must(handles[0]), digest: digests[0] ?? '0x' }
+  const name = sha256(Buffer.from('veilpay/list/v1'), ...handles.map(unhex)).fill(0, 25, 26)
+  const digest = sha256(Buffer.from('veilpay/list-digest/v1'), name, ...digests.map(unhex))
+  return { handle: hex(name), digest: hex(digest) }
 }
 
 /** How many of a handle's highest limbs a folded request decrypts as one. */
@@ -171,7 +192,11 @@ const MESSAGES = {
     'address reader,bytes32[] handles,bytes32 publicKey,uint64 expiry,bytes32[][] grants,bool viaLedger,bool isFolded',
   ],
   Plaintext: ['decryption', 'bytes32 handle,int256 value'],
-  Answer: ['decryption', 'bytes32 request,uint32 epoch,uint64 block,bytes32 contents'],
+  ReadPermit: [
+    'committees',
+    'address account,bytes32 sessionKey,address app,uint64 expiresAt,bytes32 gateways',
+  ],
+  AnswerKey: ['committees', 'bytes32 key'],
   Credential: ['committees', 'address callee,uint64 expiry'],
   Checkpoint: ['checkpoints', 'uint64 batch,bytes32 blockHash,bytes32 root'],
   Votes: ['checkpoints', 'bytes32 hash'],
@@ -196,16 +221,46 @@ export function typed(
 /** The reader whose keys are public. */
 export const ANYONE: Address = '0xa51250c6177ff3aa689d16ca115cb854ac246709'
 
-/** The id of the request for a public handle that is the same whoever makes it. */
-export const sharedIdOf = (network: Network, handle: Hex) =>
-  hashTypedData(
-    typed(network, 'Request', {
-      reader: ANYONE,
-      handles: [handle],
-      publicKey: '0xbdaabcadf1c96719711f44de87eb34ddcf3a37f39305f8d8f46264137121a632',
-      expiry: BigInt(Number.MAX_SAFE_INTEGER),
-      grants: [],
-      viaLedger: true,
-      isFolded: true,
-    }),
+/** The request for a public handle that is the same whoever makes it. */
+export const sharedRequestOf = (handle: Hex): Request => ({
+  reader: ANYONE,
+  handles: [handle],
+  publicKey: '0xbdaabcadf1c96719711f44de87eb34ddcf3a37f39305f8d8f46264137121a632',
+  expiry: BigInt(Number.MAX_SAFE_INTEGER),
+  grants: [],
+  viaLedger: true,
+  isFolded: true,
+})
+
+/** What shares are bound to. */
+export function idOf(network: Network, { permit, ledger }: Warrant): Hex {
+  if (!permit) return hashTypedData(typed(network, 'Request', must(ledger)))
+  const [{ handles, isFolded }, id] = [
+    permit.read,
+    hashTypedData(typed(network, 'ReadPermit', permit.permit.permit)),
+  ]
+  return hex(
+    sha256(
+      Buffer.from('veilpay/read/v1'),
+      unhex(id),
+      Buffer.of(Number(isFolded)),
+      ...handles.map(unhex),
+    ),
   )
+}
+
+export const readingOf = (
+  publicKeys: Hex,
+  id: Hex,
+  { handles, isFolded }: Asked,
+  ciphertexts: Hex[],
+): Reading => ({
+  publicKeys: unhex(publicKeys),
+  requestId: unhex(id),
+  subjects: handles.map((handle, i) => ({
+    handle: unhex(handle),
+    bound: boundOf(handle),
+    ciphertext: unhex(must(ciphertexts[i])),
+    foldedLimbs: isFolded ? foldedLimbsOf(handle) : 1,
+  })),
+})

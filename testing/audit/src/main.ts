@@ -4,7 +4,7 @@ import { execFileSync } from 'node:child_process'
 import { mkdirSync, readFileSync, rmSync, writeFileSync } from 'node:fs'
 import { join, relative } from 'node:path'
 import { performance } from 'node:perf_hooks'
-import type { Hex } from 'viem'
+import { encodeFunctionData, type Hex } from 'viem'
 import { ACTS } from './acts.ts'
 import { BROKEN_STREAMS } from './broken-streams.ts'
 import { Intruder } from './clients/intruder.ts'
@@ -13,6 +13,7 @@ import { Load } from './clients/load.ts'
 import { Readers } from './clients/readers.ts'
 import { copyLedger, inspectOperators, searchForPlaintext } from './closing.ts'
 import { ENCORES } from './encores.ts'
+import { decryptionAbi } from './formats.ts'
 import { emptyRecord, now, type RunRecord } from './record.ts'
 import { Cluster, type Member } from './rig/cluster.ts'
 import { CHECKOUT, deploy } from './rig/deploy.ts'
@@ -34,16 +35,16 @@ async function watchingOwnThread(work: Promise<unknown>) {
   say(`  (the audit's own thread was ${Math.round(100 * utilization)}% busy)`)
 }
 
-/** Asks an operator on a stream, which is opened anew if it has ended. Bytes count as a vote for their digest. */
+/** Asks an operator on a stream, which is opened anew if it has ended. */
 function voteStream(record: RunRecord, { url, index: operator }: Member) {
   const open = () =>
-    subscribe(streams.results, { url, class: must(CLASSES[operator % CLASSES.length]) }, (push) => {
-      const served = push.ciphertexts?.map(({ handle, bytes }) => ({
-        handle,
-        digest: hex(sha256(unhex(bytes))),
-      }))
-      for (const vote of served ?? must(push.votes).votes) record.votes.push({ ...vote, operator })
-    })
+    subscribe(
+      streams.results,
+      { url, class: must(CLASSES[operator % CLASSES.length]) },
+      ({ votes }) => {
+        for (const vote of votes) record.votes.push({ ...vote, operator })
+      },
+    )
   let opening: ReturnType<typeof open> | undefined
   const forget = () => {
     opening = undefined
@@ -54,13 +55,13 @@ function voteStream(record: RunRecord, { url, index: operator }: Member) {
       opening.then(({ closed }) => closed.then(forget), forget)
     }
     opening.then(
-      (stream) => stream.send({ cancel: [], standBy: [], add: handles, fetch: handles }),
+      (stream) => stream.send({ cancel: [], add: handles.map((handle) => [handle]) }),
       () => {},
     )
   }
 }
 
-/** An operator that has just come back is as likely to be asked as any other. It is asked both ways. */
+/** An operator that has just come back is as likely to be asked as any other. It is asked both ways, and bytes count as a vote for their digest. */
 async function sampleVotes(record: RunRecord, operators: Member[], load: Load, dice: Dice) {
   const askOnStream = operators.map((operator) => voteStream(record, operator))
   for (; ; await sleep(100)) {
@@ -69,6 +70,18 @@ async function sampleVotes(record: RunRecord, operators: Member[], load: Load, d
       ({ handle }) => handle,
     )
     must(askOnStream[operator])(handles)
+    ask(url, calls.ciphertexts, handles).then(
+      (found) => {
+        for (const [i, bytes] of found.entries())
+          if (bytes)
+            record.votes.push({
+              handle: must(handles[i]),
+              digest: hex(sha256(unhex(bytes))),
+              operator,
+            })
+      },
+      () => {},
+    )
     ask(url, calls.votes, handles).then(
       ({ votes }) => record.votes.push(...votes.map((vote) => ({ ...vote, operator }))),
       () => {},
@@ -107,8 +120,27 @@ async function play(record: RunRecord, root: string) {
 
   const readers = new Readers(record, network)
   const gateway = accountOf(must(cluster.all('gateway')[0]).dir)
-  const intruder = new Intruder(record, cluster.all('keynode'), gateway)
-  readers.onSigned = (request, signed) => intruder.show(request, signed)
+  const isTaken = async (id: Hex) => {
+    const data = encodeFunctionData({ abi: decryptionAbi, functionName: 'requestedAt', args: [id] })
+    return (
+      BigInt(
+        await rpc(
+          ledger.url,
+          'eth_call',
+          { to: record.network.contracts.decryption, data },
+          'latest',
+        ),
+      ) > 0n
+    )
+  }
+  const intruder = new Intruder(
+    record,
+    cluster.all('keynode'),
+    cluster.all('operator'),
+    gateway,
+    isTaken,
+  )
+  readers.onSent = (request, warrant) => intruder.show(request, warrant)
   readers.onInclusion = (request, block) => intruder.pursue(request, block)
   const load = new Load(
     record,
@@ -120,7 +152,7 @@ async function play(record: RunRecord, root: string) {
   )
   const stage = { record, cluster, load, readers }
   await disturbTheFirstCeremony(stage, dice.fork('first ceremony'))
-  await load.deploy(registrar, must(network.registrar))
+  await load.deploy(registrar)
   await cluster.ready()
   await load.start()
   sampleVotes(record, cluster.all('operator'), load, dice.fork('votes'))

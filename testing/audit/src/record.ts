@@ -19,8 +19,8 @@ export type Release = {
   keyNode: number
   /** What the key node was asked. A gateway does not say. */
   way: 'ledger' | 'direct' | 'either'
-  /** The block and the epoch that it signed into its answer. */
-  block: number
+  /** The block that it said was final. A gateway does not pass that on. */
+  block?: number
   epoch: number
   digests: Hex[]
   ms: number
@@ -75,7 +75,10 @@ export function emptyRecord(seed: number, commit: string) {
     /** Handles that cannot have existed, on any fork, before this time. */
     fresh: [] as { handle: Hex; ms: number }[],
     transactions: [] as { hash: Hex; ms: number; resent: boolean; seenMs?: number }[],
-    requests: {} as { [id: Hex]: { reader: Address; handles: Hex[]; ms: number; valid: boolean } },
+    /** Requests for the ledger, and reads under permits. `valid` is about the signature and the expiry. */
+    requests: {} as {
+      [id: Hex]: { reader: Address; handles: Hex[]; ms: number; valid: boolean; isPermit?: boolean }
+    },
     reads: [] as Read[],
 
     releases: [] as Release[],
@@ -85,7 +88,7 @@ export function emptyRecord(seed: number, commit: string) {
     disavowals: [] as { request: Hex; keyNode: number; block: number }[],
     /** The intruder's requests as they were seen in blocks, which may have been abandoned since. */
     inclusions: [] as { request: Hex; block: number; allowed: boolean }[],
-    /** The shared requests that the intruder asked every key node for, and the block that it named. */
+    /** The shared requests that the intruder asked every key node for, and when. */
     sharedWants: [] as { request: Hex; block: number }[],
     /** Claims that no key node may sign. */
     badClaims: [] as { request: Hex; keyNode: number; signed: boolean }[],

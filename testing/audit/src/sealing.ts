@@ -1,54 +1,67 @@
-/** A key node's sealed answer, in both directions: HPKE (RFC 9180) as docs/cipher.md gives it. */
+/** A key node's sealed answer, in both directions, as docs/cipher.md gives it. */
 
-import { createCipheriv, createDecipheriv, createHmac } from 'node:crypto'
+import { createCipheriv, createDecipheriv, randomBytes } from 'node:crypto'
 import { x25519 } from '@noble/curves/ed25519.js'
-import type { Hex } from 'viem'
-import { hex, unhex } from './util.ts'
+import type { OpenJob } from './cipher/share.ts'
+import { sha256 } from './util.ts'
 
 export type KeyPair = { secretKey: Uint8Array; publicKey: Uint8Array }
+/** What a seal is bound to, besides its key node. */
+export type Reading = Omit<OpenJob, 'shares'>
 
-const NONE = Buffer.alloc(0)
-const KEM = Buffer.from('HPKE-v1KEM\0\x20')
-const SUITE = Buffer.from('HPKE-v1HPKE\0\x20\0\x01\0\x03')
+type Sealed = { keyNode: number; answerKey: Uint8Array; channel?: Uint8Array; sealed: Uint8Array }
+
 const TAG = { authTagLength: 16 }
+const NONCE_BYTES = 12
 
-const hmac = (key: Uint8Array, ...parts: Uint8Array[]) =>
-  createHmac('sha256', key).update(Buffer.concat(parts)).digest()
-const extract = (suite: Buffer, salt: Buffer, label: string, secret: Uint8Array) =>
-  hmac(salt, suite, Buffer.from(label), secret)
-const expand = (suite: Buffer, key: Buffer, label: string, info: Buffer, length: number) =>
-  hmac(key, Buffer.of(0, length), suite, Buffer.from(label), info, Buffer.of(1)).subarray(0, length)
+const channelOf = (sessionKey: Uint8Array, answerKey: Uint8Array, agreed: Uint8Array) =>
+  sha256(Buffer.from('veilpay/session/v1'), sessionKey, answerKey, agreed)
 
-function schedule(agreed: Uint8Array, bothKeys: Buffer, request: Hex, keyNode: number) {
-  const info = Buffer.concat([Buffer.from('veilpay/answer/v1'), unhex(request), Buffer.of(keyNode)])
-  const shared = expand(KEM, extract(KEM, NONE, 'eae_prk', agreed), 'shared_secret', bothKeys, 32)
-  const hashes = [
-    extract(SUITE, NONE, 'psk_id_hash', NONE),
-    extract(SUITE, NONE, 'info_hash', info),
-  ]
-  const context = Buffer.concat([Buffer.of(0), ...hashes])
-  const secret = extract(SUITE, shared, 'secret', NONE)
-  return [
-    expand(SUITE, secret, 'key', context, 32),
-    expand(SUITE, secret, 'base_nonce', context, 12),
-  ] as const
-}
-
-export function seal(reader: Hex, request: Hex, keyNode: number, shares: Buffer): Hex {
-  const { secretKey, publicKey } = x25519.keygen()
-  const agreed = x25519.getSharedSecret(secretKey, unhex(reader))
-  const keys = schedule(agreed, Buffer.concat([publicKey, unhex(reader)]), request, keyNode)
-  const cipher = createCipheriv('chacha20-poly1305', ...keys, TAG)
-  return hex(Buffer.concat([publicKey, cipher.update(shares), cipher.final(), cipher.getAuthTag()]))
-}
-
-export function unseal(reader: KeyPair, request: Hex, keyNode: number, answer: Hex): Buffer {
-  const sealed = unhex(answer)
-  const sender = sealed.subarray(0, 32)
-  const agreed = x25519.getSharedSecret(reader.secretKey, sender)
-  const keys = schedule(agreed, Buffer.concat([sender, reader.publicKey]), request, keyNode)
-  const cipher = createDecipheriv('chacha20-poly1305', ...keys, TAG).setAuthTag(
-    sealed.subarray(-16),
+const contextOf = ({ requestId, publicKeys, subjects }: Reading, keyNode: number) =>
+  sha256(
+    Buffer.from('veilpay/answer/v2'),
+    requestId,
+    Buffer.of(keyNode),
+    publicKeys.subarray(32 * (keyNode + 1), 32 * (keyNode + 2)),
+    ...subjects.flatMap((it) => [it.handle, sha256(it.ciphertext), Buffer.of(it.foldedLimbs)]),
   )
-  return Buffer.concat([cipher.update(sealed.subarray(32, -16)), cipher.final()])
+
+export function seal(
+  own: KeyPair,
+  sessionKey: Uint8Array,
+  reading: Reading,
+  keyNode: number,
+  share: Buffer,
+) {
+  const [agreed, nonce] = [
+    x25519.getSharedSecret(own.secretKey, sessionKey),
+    randomBytes(NONCE_BYTES),
+  ]
+  const cipher = createCipheriv(
+    'chacha20-poly1305',
+    channelOf(sessionKey, own.publicKey, agreed),
+    nonce,
+    TAG,
+  )
+  cipher.setAAD(contextOf(reading, keyNode), { plaintextLength: share.length })
+  return Buffer.concat([nonce, cipher.update(share), cipher.final(), cipher.getAuthTag()])
+}
+
+/** An answer that does not open has no share. */
+export function openAnswers(job: Reading & { secretKey: Uint8Array; answers: Sealed[] }) {
+  const sessionKey = x25519.getPublicKey(job.secretKey)
+  return job.answers.map(({ keyNode, answerKey, channel: known, sealed }) => {
+    const channel =
+      known ?? channelOf(sessionKey, answerKey, x25519.getSharedSecret(job.secretKey, answerKey))
+    const [nonce, body] = [sealed.subarray(0, NONCE_BYTES), sealed.subarray(NONCE_BYTES, -16)]
+    try {
+      const cipher = createDecipheriv('chacha20-poly1305', channel, nonce, TAG).setAuthTag(
+        sealed.subarray(-16),
+      )
+      cipher.setAAD(contextOf(job, keyNode), { plaintextLength: body.length })
+      return { channel, share: Buffer.concat([cipher.update(body), cipher.final()]) }
+    } catch {
+      return { channel }
+    }
+  })
 }

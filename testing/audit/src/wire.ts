@@ -65,7 +65,17 @@ const option = <T>(item: Codec<T>): Codec<T | null> => ({
   read: (from) => (byte.read(from) === 0 ? null : item.read(from)),
 })
 
-/** An enum each of whose variants has fields. */
+/** An enum whose variants have no fields. */
+const named = <const T extends string>(...names: T[]) =>
+  mapped<number, T>(
+    byte,
+    (at) => must(names[at]),
+    (name) => names.indexOf(name),
+  )
+
+const nothing: Codec<Record<string, never>> = { write: () => [], read: () => ({}) }
+
+/** An enum whose variants have fields, or `nothing`. */
 const oneOf = <T extends object>(variants: { [K in keyof T]: Codec<T[K]> }): Codec<Partial<T>> => {
   const names = Object.keys(variants) as (keyof T)[]
   return {
@@ -84,17 +94,9 @@ const handles = list(bytes)
 const votes = list(struct({ handle: bytes, digest: bytes }))
 const signedVotes = struct({ votes, signature: bytes })
 const provedValue = struct({ batch: number, path: bytes, ciphertext: bytes })
-const answer = struct({
-  epoch: number,
-  block: number,
-  ciphertexts: list(bytes),
-  omitted: handles,
-  sealed: bytes,
-  signature: bytes,
-  path: bytes,
-})
+const answerKey = struct({ key: bytes, signature: bytes })
 
-const signedRequest = struct({
+const request = struct({
   reader: bytes,
   handles,
   publicKey: bytes,
@@ -102,32 +104,67 @@ const signedRequest = struct({
   grants: list(handles),
   viaLedger: flag,
   isFolded: flag,
-  signature: bytes,
 })
-export type SignedRequest = ReturnType<typeof signedRequest.read>
-/** What it takes to answer a request. */
-export type Asked = Pick<SignedRequest, 'handles' | 'publicKey' | 'isFolded'>
-export type Answer = ReturnType<typeof answer.read>
+export type Request = ReturnType<typeof request.read>
 
-const STAGES = ['queued', 'not_final', 'computing', 'too_few_key_nodes', 'ready']
-const sealedShares = struct({
-  key_node: byte,
-  epoch: number,
-  block: number,
-  sealed: bytes,
-  signature: bytes,
-  path: bytes,
+const warrant = oneOf({
+  permit: struct({
+    permit: struct({
+      permit: struct({
+        account: bytes,
+        sessionKey: bytes,
+        app: bytes,
+        expiresAt: varint,
+        gateways: bytes,
+      }),
+      signature: bytes,
+    }),
+    read: struct({ handles, grants: list(handles), isFolded: flag }),
+  }),
+  ledger: request,
 })
-/** What a gateway tells a reader. */
-export const decryptUpdate = struct({
-  id: bytes,
-  stage: mapped<number, string>(
-    byte,
-    (at) => must(STAGES[at]),
-    (name) => STAGES.indexOf(name),
+export type Warrant = ReturnType<typeof warrant.read>
+
+/** What it takes to answer a read. */
+export type Asked = Pick<Request, 'handles' | 'publicKey' | 'isFolded'>
+export const askedOf = ({ permit, ledger }: Warrant): Asked =>
+  permit ? { ...permit.read, publicKey: permit.permit.permit.sessionKey } : must(ledger)
+
+const voteProof = struct({ path: bytes, signature: bytes })
+const values = struct({
+  ciphertexts: list(bytes),
+  evidence: oneOf({
+    listed: nothing,
+    votes: list(voteProof),
+    checkpoints: list(struct({ batch: number, path: bytes })),
+  }),
+})
+export type Values = ReturnType<typeof values.read>
+
+const shares = struct({
+  epoch: number,
+  key: answerKey,
+  finalized: number,
+  busyMs: number,
+  answers: list(
+    oneOf({ ok: bytes, refused: named('NotFinal', 'NotAllowed', 'NotAccepted', 'Unavailable') }),
   ),
+})
+export type Shares = ReturnType<typeof shares.read>
+
+/** What a gateway tells a reader. A share without a key has that of its seat's share before it. */
+export const decryptUpdate = struct({
+  read: byte,
+  stage: named('queued', 'not_final', 'computing', 'too_few_key_nodes', 'ready'),
   block: option(number),
-  answers: list(struct({ ciphertexts: list(bytes), shares: list(sealedShares) })),
+  answers: list(
+    struct({
+      ciphertexts: list(bytes),
+      shares: list(
+        struct({ key_node: byte, epoch: number, key: option(answerKey), sealed: bytes }),
+      ),
+    }),
+  ),
 })
 
 /** Tag 0 is followed by signatures, and tag 1 by a reason that does not matter here. */
@@ -163,12 +200,23 @@ export const calls = {
     struct({ page: number, batch: number }),
     option(struct({ votes, path: handles, isLast: byte })),
   ),
+  shares: call(
+    'shares',
+    struct({
+      class: named<string>('awaited', 'covered', 'best_effort'),
+      block: number,
+      asks: list(struct({ warrant, values })),
+      accusations: list(struct({ handles, values, voted: bytes, proof: voteProof })),
+    }),
+    shares,
+  ),
   claims: call(
     'claims',
     struct({
-      request: bytes,
+      request,
       block: number,
-      values: list(zigzag),
+      values,
+      plaintexts: list(zigzag),
       shares: list(struct({ keyNode: byte, opened: bytes })),
       verifier: number,
     }),
@@ -176,44 +224,31 @@ export const calls = {
   ),
 }
 
-const delivery = struct({ values: list(provedValue), omitsCiphertexts: flag })
-const want = oneOf({
-  direct: struct({ signed: signedRequest, block: number, delivery }),
-  onLedger: struct({ id: bytes, block: number }),
-  shared: struct({ handle: bytes, block: number }),
-})
-export type Want = ReturnType<typeof want.read>
 export type SignedVotes = ReturnType<typeof signedVotes.read>
 
 /** What a subscriber sends, and what is pushed to it. A stream's path ends in its class. */
 export const streams = {
-  shares: call(
-    'shares',
-    struct({ cancel: handles, add: list(want) }),
-    struct({
-      credit: number,
-      answers: list(struct({ id: bytes, answer })),
-      /** What is not shed is not allowed. */
-      refused: list(struct({ id: bytes, isShed: flag })),
-    }),
-  ),
-  results: call(
-    'results',
-    struct({ cancel: handles, standBy: handles, add: handles, fetch: handles }),
-    oneOf({ votes: signedVotes, ciphertexts: list(struct({ handle: bytes, bytes })) }),
-  ),
+  results: call('results', struct({ cancel: handles, add: list(handles) }), signedVotes),
 }
 
-export async function post(url: string, body: Buffer): Promise<Buffer> {
-  const headers = { 'content-type': 'application/octet-stream' }
+export async function post(url: string, body: Buffer, credential?: string): Promise<Buffer> {
+  const headers = {
+    'content-type': 'application/octet-stream',
+    ...(credential && { authorization: credential }),
+  }
   const signal = AbortSignal.timeout(10_000)
   const response = await fetch(url, { method: 'POST', headers, body: new Uint8Array(body), signal })
   const reply = Buffer.from(await response.arrayBuffer())
   return must(response.ok ? reply : undefined, `a reply from ${url} (status ${response.status})`)
 }
 
-export async function ask<A, R>(url: string, { path, ask, reply }: Call<A, R>, question: A) {
-  return decode(reply, await post(url + path, encode(ask, question)))
+export async function ask<A, R>(
+  url: string,
+  { path, ask, reply }: Call<A, R>,
+  question: A,
+  credential?: string,
+) {
+  return decode(reply, await post(url + path, encode(ask, question), credential))
 }
 
 /** All pages of a batch's manifest, or null if the operator has not completed the batch. */

@@ -11,9 +11,9 @@ import { tagHolds, verifyInputV2 } from '../src/cipher/input-v2.ts'
 import { proveRange, verifyRange } from '../src/cipher/range-proof.ts'
 import { checkShares, openShares } from '../src/cipher/share.ts'
 import { Transcript } from '../src/cipher/transcript.ts'
-import { unseal } from '../src/sealing.ts'
+import { openAnswers } from '../src/sealing.ts'
 
-testCipher({ unseal, checkShares, openShares, decodeLimbs, encryptInput, verifyInput })
+testCipher({ openAnswers, checkShares, openShares, decodeLimbs, encryptInput, verifyInput })
 
 test("each cipher accepts the other's new inputs, at every width", async () => {
   const { public_keys, context } = read('cipher')

@@ -23,8 +23,8 @@ test.each([
   server.on('connection', (socket) => {
     const stream = accept(streams.results, socket)
     stream.onMessage = ({ add }) => {
-      for (const handle of add.slice(0, pushes))
-        stream.send({ votes: { votes: [{ handle, digest: handle }], signature: filled('00', 65) } })
+      for (const handle of add.flat().slice(0, pushes))
+        stream.send({ votes: [{ handle, digest: handle }], signature: filled('00', 65) })
       socket.close()
     }
   })

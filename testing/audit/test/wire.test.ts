@@ -17,8 +17,7 @@ const VARIANTS: { [name: string]: unknown } = {
   any: false,
   high: true,
   current: 0,
-  NotAllowed: false,
-  Shed: true,
+  Listed: {},
 }
 
 /** The audit names what Rust keeps in tuples, so only the values inside are compared. */
@@ -49,17 +48,7 @@ function expectToAgree(codec: Codec<unknown>, { value, bytes }: Vector) {
     if (real.has(name)) expect(own, name).toEqual(real.get(name))
 }
 
-/** A vector that has every variant of an enum is a list of them. */
-const listOf = (item: Codec<unknown>): Codec<unknown[]> => ({
-  write: (values) => [Buffer.of(values.length), ...values.flatMap(item.write)],
-  read: (from) => Array.from({ length: from.bytes.readUInt8(from.at++) }, () => item.read(from)),
-})
-
-const EXCHANGES = {
-  ...calls,
-  ...streams,
-  results: { ...streams.results, reply: listOf(streams.results.reply) },
-}
+const EXCHANGES = { ...calls, ...streams }
 const NAMES: { [name in keyof typeof EXCHANGES]: string } = {
   votes: 'AskVotes',
   ciphertexts: 'AskCiphertexts',
@@ -68,7 +57,7 @@ const NAMES: { [name in keyof typeof EXCHANGES]: string } = {
   endorsements: 'AskEndorsements',
   manifest: 'AskManifest',
   claims: 'Claim',
-  shares: 'WantShares',
+  shares: 'AskShares',
   results: 'WantResults',
 }
 
@@ -81,7 +70,7 @@ test.each(Object.entries(NAMES))('%s is read and written as the nodes do it', (o
 test('a field that is added, or changes places, is noticed', () => {
   const [{ value, bytes }] = messages.WantResults
   const added = { value: { ...value, more: [] }, bytes: `${bytes}00` }
-  const swapped = { value: { ...value, add: value.fetch, fetch: value.add }, bytes }
+  const swapped = { value: { ...value, add: value.cancel, cancel: value.add }, bytes }
   for (const changed of [added, swapped])
     expect(() => expectToAgree(streams.results.ask, changed)).toThrow()
 })

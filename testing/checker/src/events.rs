@@ -5,10 +5,12 @@ use std::sync::LazyLock;
 use alloy_primitives::{Address, B256, keccak256};
 
 use crate::program::Program;
+use crate::table::Table;
 use crate::{Log, Setup};
 
 pub enum Event<'a> {
     Program { app: Address, id: u64, program: Program<'a> },
+    Table(Table<'a>),
     GrantedForever { reader: Address, handles: Vec<B256> },
     Granted { handle: B256, account: Address, grantor: Address },
     Revoked { handle: B256, account: Address, grantor: Address },
@@ -19,7 +21,7 @@ pub enum Event<'a> {
     Seated { is_operators: bool, threshold: u8, members: Vec<Address> },
 }
 
-static TOPICS: LazyLock<[B256; 9]> = LazyLock::new(|| {
+static TOPICS: LazyLock<[B256; 10]> = LazyLock::new(|| {
     [
         "ProgramRan(address,address,uint64,uint64[],bytes,bytes,bytes[],bytes)",
         "GrantedForever(address,address,(address,bool),bytes32[])",
@@ -30,6 +32,8 @@ static TOPICS: LazyLock<[B256; 9]> = LazyLock::new(|| {
         "Denied(bytes32,address,uint8)",
         "Recorded(uint64,bytes32,bytes32)",
         "Seated(uint8,uint32,uint8,address[])",
+        "TableRan(bytes23,address,address,uint64,uint64[],(address,bool),bytes,(bytes,uint8,bytes,bytes,address[],bytes[],\
+            bytes,address,uint256,bytes32,uint256,uint256,uint256,address,uint256))",
     ]
     .map(keccak256)
 });
@@ -39,13 +43,13 @@ impl<'a> Event<'a> {
     pub fn decode(log: &'a Log, setup: &Setup) -> Option<Self> {
         let topic = log.topics.first()?;
         let kind = TOPICS.iter().position(|known| known == topic)?;
-        let emitter = match kind {
-            0..=4 => setup.executor,
-            5 | 6 => setup.decryption,
-            7 => setup.checkpoints,
-            _ => setup.committees,
+        let (first, second) = match kind {
+            0..=4 | 9 => (setup.executor, setup.second_executor),
+            5 | 6 => (setup.decryption, setup.second_decryption),
+            7 => (setup.checkpoints, None),
+            _ => (setup.committees, None),
         };
-        if log.address != emitter {
+        if log.address != first && Some(log.address) != second {
             return None;
         }
         let data = Abi(&log.data);
@@ -83,6 +87,7 @@ impl<'a> Event<'a> {
                 root: data.word(0)?,
                 block_hash: data.word(1)?,
             },
+            9 => Self::Table(Table::decode(indexed?, data)?),
             _ => Self::Seated {
                 is_operators: indexed? == B256::with_last_byte(1),
                 threshold: data.byte(0)?,
@@ -106,11 +111,11 @@ impl<'a> Abi<'a> {
         word[..24].iter().all(|&byte| byte == 0).then_some(u64::from_be_bytes(*word.last_chunk()?))
     }
 
-    fn byte(self, slot: usize) -> Option<u8> {
+    pub fn byte(self, slot: usize) -> Option<u8> {
         self.number(slot)?.try_into().ok()
     }
 
-    fn address(self, slot: usize) -> Option<Address> {
+    pub fn address(self, slot: usize) -> Option<Address> {
         self.word(slot).map(Address::from_word)
     }
 
@@ -125,12 +130,12 @@ impl<'a> Abi<'a> {
         Some((array.number(0)?.try_into().ok()?, Abi(array.0.get(32..)?)))
     }
 
-    fn words(self, slot: usize) -> Option<Vec<B256>> {
+    pub fn words(self, slot: usize) -> Option<Vec<B256>> {
         let (length, items) = self.array(slot)?;
         (0..length).map(|index| items.word(index)).collect()
     }
 
-    fn packed_words(self, slot: usize) -> Option<Vec<B256>> {
+    pub fn packed_words(self, slot: usize) -> Option<Vec<B256>> {
         Some(self.bytes(slot)?.as_chunks::<32>().0.iter().map(B256::from).collect())
     }
 

@@ -54,13 +54,15 @@ impl Ballot {
 /// A reason that key nodes gave for answering, and the earliest answer that gave it.
 pub struct Ground {
     pub way: Way,
-    /// The block that was signed into the answer.
+    /// The block that the key node said was final.
     pub block: u64,
     /// The lowest finalized height at which such a share left.
     pub finalized: u64,
     pub key_node: u8,
     /// When the first such share left.
     pub at_ms: u64,
+    /// When the last one did.
+    pub last_ms: u64,
 }
 
 pub struct Ending {
@@ -119,6 +121,7 @@ pub struct History {
     pub(crate) excerpts: BTreeMap<u64, Vec<B256>>,
 
     pub(crate) inputs: B256Map<i128>,
+    pub(crate) batches: B256Map<Option<Vec<i128>>>,
     /// The latest time that each request was made. That for a public value has the same id every time.
     pub(crate) asked: B256Map<Ask>,
     pub(crate) asked_before: B256Map<Vec<Ask>>,
@@ -164,6 +167,7 @@ impl History {
     pub(crate) fn add_shared(&mut self, entry: &Entry) {
         match &entry.record {
             Record::Input { handle: key, .. }
+            | Record::Batch { hash: key, .. }
             | Record::Expected { handle: key, .. }
             | Record::Asked { request: key, .. }
             | Record::Answered { request: key, .. }
@@ -181,6 +185,7 @@ impl History {
         let part = &self.ledger.part;
         match record {
             Record::Input { handle, value } => _ = self.inputs.insert(handle, value),
+            Record::Batch { hash, values } => _ = self.batches.insert(hash, values),
             Record::Asked { request, reader, handles, entitled } => {
                 let mut ask = Ask { at_ms, reader, handles, entitled };
                 let Some(latest) = self.asked.get_mut(&request) else {
@@ -285,10 +290,10 @@ impl FromIterator<Entry> for History {
 impl Release {
     fn note(&mut self, key_node: u8, at_ms: u64, finalized: u64, shares: Released) {
         let Released { way, block, digests, .. } = shares;
-        let ground = Ground { way, block, finalized, key_node, at_ms };
+        let ground = Ground { way, block, finalized, key_node, at_ms, last_ms: at_ms };
         match self.grounds.iter_mut().find(|other| (other.way, other.block) == (way, block)) {
             Some(earliest) => {
-                earliest.at_ms = at_ms.min(earliest.at_ms);
+                (earliest.at_ms, earliest.last_ms) = (at_ms.min(earliest.at_ms), at_ms.max(earliest.last_ms));
                 if finalized < earliest.finalized {
                     (earliest.finalized, earliest.key_node) = (finalized, key_node);
                 }

@@ -9,6 +9,7 @@ mod access;
 mod certificate;
 mod events;
 mod history;
+mod list;
 mod partition;
 mod program;
 mod promises;
@@ -18,6 +19,7 @@ mod replay;
 mod sample;
 mod signature;
 mod storage;
+mod table;
 mod verdict;
 
 pub use certificate::checkpoint_root;

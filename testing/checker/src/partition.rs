@@ -9,8 +9,8 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::thread;
 
-use alloy_primitives::B256;
 use alloy_primitives::map::HashMap;
+use alloy_primitives::{B256, keccak256};
 
 use crate::events::Event;
 use crate::{Entry, History, HistoryError, Record, Setup, Verdict, check, storage};
@@ -22,7 +22,7 @@ const MAX_PARTS_AT_ONCE: usize = 8;
 const ENTRIES_PER_BATCH: usize = 4096;
 const BATCHES_AHEAD: usize = 32;
 
-/// The start of a handle or of a request's id. Two that collide are only checked in the same part.
+/// The start of a handle or of a request's id. Two that collide are only checked in the same part, as a table's are.
 type Fingerprint = [u8; 8];
 
 fn fingerprint(key: &B256) -> Fingerprint {
@@ -43,21 +43,33 @@ impl Groups {
     fn add(&mut self, record: Record) {
         match record {
             Record::Setup(setup) => self.setup = setup,
-            Record::Asked { request, handles, .. } => self.join(handles.iter().chain([&request])),
-            Record::Direct(request) => self.join(request.handles.iter().chain([&request.id])),
+            Record::Asked { request, handles, .. } => self.join_read(request, &handles),
+            Record::Direct(request) => self.join_read(request.id, &request.handles),
             Record::Block(block) => {
                 for log in &block.logs {
                     match Event::decode(log, &self.setup) {
                         Some(Event::Program { program, .. }) => {
                             self.join(program.operands.iter().chain(&program.results))
                         }
-                        Some(Event::Requested { id, handles, .. }) => self.join(handles.iter().chain([&id])),
+                        Some(Event::Table(table)) => {
+                            let inputs = (!table.inputs.is_empty()).then(|| keccak256(table.inputs));
+                            self.join(
+                                table.shared.iter().chain(&table.cells).chain(&inputs).chain([&table.id]),
+                            );
+                            let root = self.root(self.group_of[&fingerprint(&table.id)]);
+                            self.sizes[root as usize] += table.size() as u32;
+                        }
+                        Some(Event::Requested { id, handles, .. }) => self.join_read(id, &handles),
                         _ => {}
                     }
                 }
             }
             _ => {}
         }
+    }
+
+    fn join_read(&mut self, id: B256, handles: &[B256]) {
+        self.join(handles.iter().chain([&id]).chain(&crate::list::name_of(handles)));
     }
 
     fn join<'a>(&mut self, keys: impl Iterator<Item = &'a B256>) {
@@ -97,7 +109,8 @@ impl Groups {
     fn split(self, keys_per_part: usize) -> Vec<Part> {
         let mut roots: Vec<usize> = (0..self.sizes.len()).filter(|&group| self.sizes[group] > 0).collect();
         roots.sort_by_key(|&root| Reverse(self.sizes[root]));
-        let mut loads = vec![0; self.group_of.len().div_ceil(keys_per_part).max(1)];
+        let keys: usize = self.sizes.iter().map(|&size| size as usize).sum();
+        let mut loads = vec![0; keys.div_ceil(keys_per_part).max(1)];
         let mut parts = vec![0; self.parents.len()];
         for root in roots {
             parts[root] = (0..loads.len()).min_by_key(|&part| loads[part]).unwrap_or(0);

@@ -42,7 +42,7 @@ pub enum Record {
     // Written by fronts.
     /// From now on, all that this node sends is recorded, by a clock that is off by at most so much.
     Watching { node: Watched, clock_error_ms: u64 },
-    /// (handle, digest) pairs that left an operator, true or not.
+    /// (handle, digest) pairs that left an operator, true or not. A list has a name and a digest of its own.
     Votes { operator: u8, votes: Vec<(B256, B256)> },
     /// An operator's signature on a checkpoint left it.
     Endorsement { operator: u8, batch: u64, root: B256 },
@@ -71,7 +71,7 @@ pub enum Record {
     /// For whoever reads the history: a fault began or ended, a reorganization was forced.
     Note { text: String },
 
-    /// Written by fronts: a key node answered this on the direct call. One record serves for all key nodes.
+    /// Written by fronts: a key node answered this under a permit. One record serves for all key nodes.
     Direct(DirectRequest),
     /// Written by fronts: a replica of the ledger has called this block final.
     SeenFinal { number: u64 },
@@ -83,6 +83,9 @@ pub enum Record {
     Flushed,
     /// Some fronts record only this sample of the votes and shares.
     Sampled(Sample),
+    /// Written by clients: what a table's inputs encrypt, by the Keccak hash of their bytes. `None` if they must be
+    /// rejected.
+    Batch { hash: B256, values: Option<Vec<i128>> },
 }
 
 /// One decrypted handle.
@@ -100,7 +103,7 @@ pub struct Opened {
 pub struct Released {
     pub request: B256,
     pub way: Way,
-    /// The block that the key node signed into its answer.
+    /// The block that the key node said was final, as it answered.
     pub block: u64,
     /// Of the ciphertext behind each of the request's handles. Empty if the reply did not say.
     pub digests: Vec<B256>,
@@ -111,22 +114,22 @@ pub struct Released {
 pub enum Way {
     /// For a request that the ledger took.
     Ledger,
-    /// With a signed request, which rests on permanent grants alone.
+    /// With a permit, which rests on permanent grants alone.
     Direct,
 }
 
-/// A request as it was shown to a key node. It may be forged.
+/// A read and its permit, as they were shown to a key node. It may be forged.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DirectRequest {
     pub id: B256,
     pub reader: Address,
     pub handles: Vec<B256>,
-    pub public_key: B256,
-    pub expiry: u64,
-    pub grants: Vec<Vec<B256>>,
-    pub via_ledger: bool,
     pub is_folded: bool,
-    /// 65 bytes. For one of a pair, then its place and the other's struct hash.
+    pub session_key: B256,
+    pub app: Address,
+    pub expires_at: u64,
+    pub gateways: B256,
+    /// On the permit.
     pub signature: Bytes,
 }
 
@@ -142,11 +145,17 @@ pub struct Setup {
     pub chain_id: u64,
     pub executor: Address,
     pub decryption: Address,
+    /// An upgraded network has these two as well. They hash and sign under the first ones' addresses.
+    pub second_executor: Option<Address>,
+    pub second_decryption: Option<Address>,
     pub committees: Address,
     pub checkpoints: Address,
     /// The first ones. Records number later members on from these, in the order in which they were seated.
     pub operators: Vec<Address>,
     pub operator_quorum: u8,
+    /// They are numbered before any other later operator, whether or not they get a seat.
+    #[serde(default)]
+    pub spares: Vec<Address>,
     pub key_nodes: Vec<Address>,
     pub key_threshold: u8,
 }

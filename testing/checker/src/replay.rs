@@ -3,18 +3,21 @@
 use std::collections::BTreeMap;
 
 use alloy_primitives::map::{B256Map, B256Set};
-use alloy_primitives::{Address, B256};
+use alloy_primitives::{Address, B256, keccak256};
 
 use crate::access::AccessList;
 use crate::events::Event;
 use crate::partition::Part;
 use crate::program::{Operation, Program};
 use crate::reference::{self, Step};
+use crate::table::{Source, Table};
 use crate::{FinalBlock, Setup, Verdict, Violation};
 
 const DENIED_AS_NOT_ALLOWED: u8 = 1;
 /// For so long after a change, a key node may still count on those who left.
 const HANDOVER_BLOCKS: u64 = 64;
+/// Set in the ids of a second executor's best-effort programs.
+const SECOND_EXECUTOR: u64 = 1 << 19;
 
 /// A request that the ledger took.
 pub struct Request {
@@ -57,6 +60,9 @@ pub struct Replay {
     pub handles: Vec<B256>,
     steps: Vec<Step>,
     pub positions: B256Map<u32>,
+    /// The hashes of tables' inputs, and the place of each among them.
+    batches: Vec<B256>,
+    batch_places: B256Map<u32>,
     /// Each batch with operations. Block n's batches are 2n, which is covered, and 2n + 1, which is best effort.
     pub emitted: BTreeMap<u64, Emitted>,
     pub requests: B256Map<Request>,
@@ -102,16 +108,21 @@ impl Replay {
             handles.get_or_insert(self.handles.len() as u32);
         }
 
-        let (mut covered, mut best_effort) = (Vec::new(), Vec::new());
+        // Covered work, and then the best-effort work of each executor.
+        let mut batches: [Results; 3] = Default::default();
+        let batch_of = |id: u64| usize::from(id != 0) + usize::from(id & SECOND_EXECUTOR != 0);
         for log in &block.logs {
             let Some(event) = Event::decode(log, &self.setup) else { continue };
             match event {
                 Event::Program { app, id, program } => {
-                    let batch = if id == 0 { &mut covered } else { &mut best_effort };
+                    let batch = &mut batches[batch_of(id)];
                     match program.results.first().map_or(self.part.is_first(), |first| self.part.has(first)) {
                         true => self.run(number, app, &program, batch),
                         false => batch.extend(program.results.iter().map(|&result| (result, None))),
                     }
+                }
+                Event::Table(table) => {
+                    self.run_table(number, &table, &mut batches[batch_of(table.program_id)])
                 }
                 Event::GrantedForever { reader, handles } => {
                     for handle in handles.into_iter().filter(|handle| self.part.has(handle)) {
@@ -148,8 +159,9 @@ impl Replay {
                 }
             }
         }
+        let [covered, first, second] = batches;
         self.emit(2 * number, covered);
-        self.emit(2 * number + 1, best_effort);
+        self.emit(2 * number + 1, [first, second].concat());
     }
 
     fn emit(&mut self, batch: u64, mut results: Results) {
@@ -163,10 +175,22 @@ impl Replay {
     }
 
     /// The plaintext of every handle, by position.
-    pub fn evaluate(&self, inputs: &B256Map<i128>) -> Vec<Option<i128>> {
+    pub fn evaluate(
+        &self,
+        inputs: &B256Map<i128>,
+        batches: &B256Map<Option<Vec<i128>>>,
+    ) -> Vec<Option<i128>> {
         let mut values = Vec::with_capacity(self.steps.len());
         for (step, handle) in self.steps.iter().zip(&self.handles) {
-            values.push(step.evaluate(|| inputs.get(handle).copied(), &values));
+            let batch = |place: u32| batches.get(&self.batches[place as usize]);
+            let input = || match *step {
+                Step::Verdict(place) => Some(batch(place)?.is_none().into()),
+                Step::Batched(place, index, _) => {
+                    batch(place)?.as_ref().map_or(Some(0), |all| all.get(usize::from(index)).copied())
+                }
+                _ => inputs.get(handle).copied(),
+            };
+            values.push(step.evaluate(input, &values));
         }
         values
     }
@@ -189,6 +213,39 @@ impl Replay {
         }
     }
 
+    /// The same for a table, whose grants and public checks it also notes.
+    fn run_table(&mut self, block: u64, table: &Table, batch: &mut Results) {
+        let (id, results) = (table.id, table.results());
+        if !self.part.has(&id) {
+            return batch.extend(results.into_iter().flatten().map(|(result, _)| (result, None)));
+        }
+        if results.is_none() || table.derived_id(&self.setup) != Some(id) {
+            let text =
+                || format!("table {id} in block {block} does not decode, or is not named after its contents");
+            self.verdict.found(Violation::Wrong, text);
+        }
+        let hash = keccak256(table.inputs);
+        let place = *self.batch_places.entry(hash).or_insert_with(|| {
+            self.batches.push(hash);
+            self.batches.len() as u32 - 1
+        });
+        for (result, source) in results.into_iter().flatten() {
+            let position = |handle| self.positions.get(&handle).copied();
+            let step = match source {
+                Source::Verdict => Some(Step::Verdict(place)),
+                Source::Input { index, limbs } => Some(Step::Batched(place, index, limbs)),
+                Source::Operation(Operation { op, lhs, rhs }) => Step::decode(op, lhs, rhs, position),
+                Source::PartialSum(a, b) => position(a).zip(position(b)).map(|(a, b)| Step::PartialSum(a, b)),
+                Source::Check(value) => {
+                    self.access.publish(result, block);
+                    position(value).map(Step::Check)
+                }
+            };
+            batch.push((result, Some(self.define(block, result, step.unwrap_or(Step::Broken)))));
+        }
+        table.grants().for_each(|(handle, reader)| self.access.grant_forever(handle, reader, block));
+    }
+
     fn define(&mut self, block: u64, handle: B256, step: Step) -> u32 {
         if let Some(&position) = self.positions.get(&handle) {
             if self.steps[position as usize] != step {
@@ -200,7 +257,7 @@ impl Replay {
         if step == Step::Broken {
             let text = || format!("{handle} in block {block} is computed from an event that is not there");
             self.verdict.found(Violation::Lost, text);
-        } else if !step.fits(handle, &self.handles) {
+        } else if !step.fits(handle, &self.handles, &self.steps) {
             let text = || format!("{handle} in block {block} has the wrong width or bound for {step:?}");
             self.verdict.found(Violation::Wrong, text);
         }
@@ -250,6 +307,9 @@ impl Replay {
     }
 
     fn seat(&mut self, is_operators: bool, threshold: u8, members: Vec<Address>) {
+        if is_operators && !self.operators.is_empty() {
+            self.setup.operators.append(&mut self.setup.spares);
+        }
         let known = if is_operators { &mut self.setup.operators } else { &mut self.setup.key_nodes };
         let newcomers: Vec<_> = members.iter().filter(|member| !known.contains(member)).collect();
         known.extend(newcomers);

@@ -24,7 +24,9 @@ impl Sample {
     }
 
     pub(crate) fn has(self, key: &B256) -> bool {
-        u32::from_le_bytes(std::array::from_fn(|byte| key[byte])).trailing_zeros() >= self.zero_bits
+        // A table's handles begin alike. Its rows are sampled, each with all of its steps.
+        let (start, row) = (u32::from_le_bytes(std::array::from_fn(|byte| key[byte])), key[23]);
+        start.wrapping_add(row.into()).trailing_zeros() >= self.zero_bits
     }
 
     /// What is left of a record, if anything is.

@@ -46,7 +46,7 @@ pub fn now_ms() -> u64 {
 }
 
 enum Command {
-    Append(Entry),
+    Append(Box<Entry>),
     Flush(SyncSender<io::Result<()>>),
 }
 
@@ -88,7 +88,7 @@ impl Recorder {
     pub fn record_at(&self, at_ms: u64, record: Record) {
         let Some(record) = self.sample.thin(record) else { return };
         // The writer outlives every sender, and `flush` reports its failures.
-        let _ = self.commands.send(Command::Append(Entry { at_ms, record }));
+        let _ = self.commands.send(Command::Append(Box::new(Entry { at_ms, record })));
     }
 
     /// Returns once all that was recorded so far is in the file. Fails if anything ever was not written.

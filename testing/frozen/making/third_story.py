@@ -60,7 +60,7 @@ def with_lost_keys(site: Site) -> list[Firm]:
     firm.expect("token balance", "jo", balance=dollars(-30, part("net", 2200)))
     firm.expect("token balance", "friend", balance=dollars(90 - 25 + 100 - 40))
 
-    firm.later(spot, now=0, before=1)
+    firm.later(spot, code=3)  # This release kept no spelling, so a repeat cannot be told from new pay.
     firm.later("payroll taxes {jo}", "inspector")
     firm.later("advance 250 --reference Dentist", "ivys-spare", when="before")
     firm.later("token send 100 --to {friend} --reference Rent-January", "ivys-spare", 3)

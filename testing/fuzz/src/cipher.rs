@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use serde_json::Value;
 use veilpay_cipher::testing::retagged;
 use veilpay_cipher::{
-    Ciphertext, Combiner, InputContext, InputKey, PreviousCommittee, PublicKeys, SealingKey, Share, Sharing,
+    Channel, Ciphertext, Combiner, InputContext, InputKey, PreviousCommittee, PublicKeys, Share, Sharing,
     Subject, input_len, input_width,
 };
 
@@ -16,6 +16,7 @@ const CONTEXT: InputContext =
 
 static CIPHER: LazyLock<Value> = LazyLock::new(|| json(include_str!("../../../vectors/cipher.json")));
 static FORMAT_2: LazyLock<Value> = LazyLock::new(|| json(include_str!("../../../vectors/inputs-v2.json")));
+static BATCHES: LazyLock<Value> = LazyLock::new(|| json(include_str!("../../../vectors/batches.json")));
 static SHARING: LazyLock<Value> = LazyLock::new(|| json(include_str!("../../../vectors/sharing.json")));
 static KEYS: LazyLock<PublicKeys> = LazyLock::new(|| keys(&CIPHER["public_keys"]));
 
@@ -37,6 +38,24 @@ pub const INPUT: Target = Target {
             .flat_map(|it| list(&it["inputs"]))
             .map(|it| bytes(&it["input"]))
             .collect()
+    },
+};
+
+/// Three bytes of widths, and then a table's inputs, whose tag is made anew.
+pub const BATCH: Target = Target {
+    run: |case| {
+        let Some((widths, batch)) = case.split_first_chunk::<3>() else { return false };
+        let batch = retagged(batch, widths.iter().fold(0, |sum, &it| sum.wrapping_add(it)), &CONTEXT);
+        let key = InputKey::new(&KEYS).with_seed(word(&BATCHES["seed"]));
+        only_a_seed(
+            key.verify_batch(&batch, widths, &CONTEXT).is_ok(),
+            &[widths, &batch[..]].concat(),
+            &BATCH,
+        )
+    },
+    seeds: || {
+        let first = &BATCHES["batches"][0];
+        vec![list(&first["widths"]).iter().map(number).chain(bytes(&first["batch"])).collect()]
     },
 };
 
@@ -69,15 +88,13 @@ pub const SHARE: Target = Target {
             Subject::new(word(&it["handle"]), &bytes(&it["ciphertext"]), number(&it["folded_limbs"]))
         };
         let subjects: Vec<_> = list(&read["handles"]).iter().flat_map(subject).collect();
-        let (request, reader) =
-            (word(&read["request_id"]), SealingKey::from_bytes(&word(&read["secret_key"])));
-        let share = reader.open_answer(&request, key_node, rest);
-        let share = share.unwrap_or_else(|_| Share { key_node, bytes: rest.to_vec() });
-        only_a_seed(
-            Combiner::new(&KEYS, 9).is_ok_and(|it| it.verify(&request, &subjects, &share)),
-            case,
-            &SHARE,
-        )
+        let (request, combiner) =
+            (word(&read["request_id"]), Combiner::new(&KEYS, 9).expect("it has 13 seats"));
+        let channel = |answer: &Value| Channel::from_bytes(&word(&answer["channel"]));
+        let unseal = |answer| combiner.unseal(&channel(answer), &request, &subjects, key_node, rest);
+        let share = list(&read["answers"]).iter().find_map(unseal);
+        let share = share.unwrap_or_else(|| Share { key_node, bytes: rest.to_vec() });
+        only_a_seed(combiner.verify(&request, &subjects, &share), case, &SHARE)
     },
     seeds: || {
         ["share", "sealed"].map(|form| by_seat(&CIPHER["decryption"]["answers"], "key_node", form)).concat()

@@ -16,7 +16,7 @@ struct Target {
     seeds: fn() -> Vec<Vec<u8>>,
 }
 
-const TARGETS: [Target; 10] = [
+const TARGETS: [Target; 12] = [
     cipher::INPUT,
     cipher::DEALING,
     cipher::SHARE,
@@ -27,6 +27,8 @@ const TARGETS: [Target; 10] = [
     protocol::FRAMES,
     sheet::SHEET,
     sheet::WORKBOOK,
+    cipher::BATCH,
+    protocol::TABLE,
 ];
 
 /// Plays one case, and says whether it was accepted.

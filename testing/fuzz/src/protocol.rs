@@ -2,12 +2,13 @@
 
 use alloy_sol_types::SolEvent;
 use serde::{Serialize, de::DeserializeOwned};
-use serde_json::json;
 use veilpay_protocol::Program;
-use veilpay_protocol::abi::Executor::ProgramRan;
+use veilpay_protocol::abi::Executor::{self, ProgramRan, TableRan};
 use veilpay_protocol::frames::{Encoding, FrameReader};
 use veilpay_protocol::gateway::{ClaimCall, DecryptCall, DecryptUpdate, Problem};
-use veilpay_protocol::stream::{Results, Shares, WantResults, WantShares};
+use veilpay_protocol::shares::{AskShares, Shares};
+use veilpay_protocol::stream::WantResults;
+use veilpay_protocol::table::{RanTable, Table};
 use veilpay_protocol::wire::{self, Call};
 
 use crate::{Target, bytes, json};
@@ -20,10 +21,9 @@ pub const MESSAGE: Target = Target {
         }
         calls!(AskVotes AskCiphertexts AskProofs AskEndorsements AskManifest)
             | calls!(AskOperands AskValues AskSettled AskHandle Claim)
-            | decodes::<WantShares>(case)
+            | decodes::<AskShares>(case)
             | decodes::<Shares>(case)
             | decodes::<WantResults>(case)
-            | decodes::<Vec<Results>>(case)
     },
     seeds: || {
         let file = json(include_str!("../../../vectors/messages.json"));
@@ -53,6 +53,32 @@ pub const PROGRAM: Target = Target {
     },
 };
 
+/// The same for a table.
+pub const TABLE: Target = Target {
+    run: |case| {
+        let event = TableRan::decode_raw_log([TableRan::SIGNATURE_HASH, Default::default()], case);
+        event.is_ok_and(|event| RanTable::from_abi(&event).is_ok())
+    },
+    seeds: || {
+        // In each row an input and its sum with a cell. Then a total, the verdict and a check.
+        let code = [&[0, 4][..], &[2, 0, 0, 2, 0], &[8, 1, 0, 0, 1], &[11], &[10, 0, 3]];
+        let handle = [&[1; 25][..], &[2, 0, 0, 0, 0, 0, 9]].concat();
+        let call = Executor::Table {
+            code: code.concat().into(),
+            rowSteps: 2,
+            shared: handle.clone().into(),
+            cells: handle.repeat(2).into(),
+            accounts: vec![Default::default(); 2],
+            inputs: [2; 600].into(),
+            ..Default::default()
+        };
+        Table::event_of(1, Default::default(), Default::default(), call)
+            .iter()
+            .map(TableRan::encode_data)
+            .collect()
+    },
+};
+
 /// What a gateway is asked, and what it answers.
 pub const JSON: Target = Target {
     run: |case| {
@@ -62,18 +88,9 @@ pub const JSON: Target = Target {
             | serde_json::from_slice::<ClaimCall>(case).is_ok()
     },
     seeds: || {
-        let (word, signature) = (format!("0x{}", "01".repeat(32)), format!("0x{}1b", "01".repeat(64)));
-        let share = json!({ "key_node": 1, "epoch": 0, "block": 9, "sealed": word, "signature": signature, "path": word });
-        let request = json!({
-            "reader": word[..42], "handles": [word], "public_key": word, "expiry": 9, "grants": [[word]],
-            "via": "any", "fold": "high",
-        });
-        let cases = [
-            json!({ "error": "rate_limited", "message": "", "retry_after_ms": 1 }),
-            json!({ "id": word, "stage": "ready", "answers": [{ "ciphertexts": [word], "shares": [share] }] }),
-            json!({ "request": request, "signature": signature }),
-        ];
-        cases.map(|case| case.to_string().into_bytes()).into()
+        let file = json(include_str!("../../../vectors/frames.json"));
+        let lines = file["reply"].as_array().into_iter().flatten();
+        lines.chain([&file["call"], &file["ledger_call"]]).map(|case| case.to_string().into_bytes()).collect()
     },
 };
 
@@ -87,7 +104,7 @@ pub const FRAMES: Target = Target {
     },
     seeds: || {
         let file = json(include_str!("../../../vectors/frames.json"));
-        vec![bytes(&file["call_bytes"]), bytes(&file["reply_bytes"])]
+        ["call_bytes", "ledger_call_bytes", "reply_bytes"].map(|name| bytes(&file[name])).into()
     },
 };
 

@@ -1,6 +1,6 @@
 //! Measures one gateway at its share of a national payday. `docs/gateways.md` says what the figures mean.
 //!
-//! The [`site`] has a real gateway and ledger. The [`payments`] are made up, the [`peers`] do no cryptography, and the
+//! The [`site`] has a real gateway and ledger. The [`payments`] are made up, the [`peers`] only sign votes, and the
 //! [`readers`] check only that each answer is their own.
 
 mod ledger;
@@ -49,6 +49,9 @@ struct Args {
     /// Callers who each keep a connection for a read that never ends, and come back when it is closed
     #[arg(long, default_value_t = 0)]
     crowd: u32,
+    /// Gives every call a TLS connection of its own
+    #[arg(long)]
+    tls: bool,
     /// The gateway's `io_threads`
     #[arg(long, default_value_t = 8)]
     threads: usize,
@@ -82,7 +85,7 @@ async fn measure(args: &Args) -> Result<()> {
         "gateway_cpu_s": usage()?.cpu_s - before.cpu_s,
         "gateway_peak_rss_mb": usage()?.peak_rss_mb,
         "gateway_counters": site.counters().await?,
-        "wants": site.peers.wants(),
+        "asks": site.peers.asks(),
         "own_cpu_s": Usage::own().cpu_s - own_before.cpu_s,
     });
     println!("{report:#}");

@@ -1,7 +1,7 @@
 //! Operators and key nodes that are never the limit. Their messages have the real sizes.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -11,12 +11,14 @@ use std::{
 
 use axum::Router;
 use tokio::time::{MissedTickBehavior, interval};
-use veilpay_node::{RouterExt, Subscriber, Subscribers};
+use veilpay_node::{Refusal, RouterExt, Subscriber, Subscribers};
 use veilpay_protocol::{
-    B256, BatchId, Digest, Handle, Network, RequestId, Tier, Vote,
+    B256, BatchId, Digest, Handle, Identity, Network, SignedVotes, Tier, Vote,
     checkpoint::{ProvedValue, Tree},
-    stream::{MAX_MESSAGE_BYTES, Shares, Want, WantShares},
-    wire::{Answer, AskValues},
+    list_name,
+    shares::{AskShares, ShareAsk, Shares},
+    stream::WantResults,
+    wire::{AskCiphertexts, AskValues, MAX_ASK},
 };
 
 use crate::{
@@ -26,16 +28,14 @@ use crate::{
 
 /// Their handles make a tree as high as a full block's.
 pub const OLD_PAYMENTS: u32 = 9_000;
-const WINDOW_LIMBS: u64 = 1 << 16;
 const PUSH_INTERVAL: Duration = Duration::from_millis(10);
 /// A share's proof, and its seal.
 const SEAL_BYTES: usize = 144;
-const SIGNED_PATH_BYTES: usize = 4 * 32;
 
 pub struct Peers {
     tree: Tree,
     places: HashMap<Handle, usize>,
-    wants: AtomicU64,
+    asks: AtomicU64,
 }
 
 impl Peers {
@@ -44,7 +44,7 @@ impl Peers {
         let manifest: Vec<_> =
             handles.map(|handle| Vote { handle, digest: Digest::of(&ciphertext(handle)) }).collect();
         let places = manifest.iter().map(|vote| vote.handle).zip(0..).collect();
-        Arc::new(Self { tree: Tree::new(&manifest), places, wants: AtomicU64::new(0) })
+        Arc::new(Self { tree: Tree::new(&manifest), places, asks: AtomicU64::new(0) })
     }
 
     pub fn root(&self) -> B256 {
@@ -52,12 +52,12 @@ impl Peers {
     }
 
     /// How many all key nodes together have got.
-    pub fn wants(&self) -> u64 {
-        self.wants.load(Relaxed)
+    pub fn asks(&self) -> u64 {
+        self.asks.load(Relaxed)
     }
 
-    pub fn operator(self: Arc<Self>) -> Router {
-        Router::new().answer(move |AskValues(handles)| {
+    pub fn operator(self: Arc<Self>, voter: Arc<Voter>) -> Router {
+        let values = move |AskValues(handles)| {
             let value = |handle| {
                 let path = self.tree.path(*self.places.get(&handle)?).concat().into();
                 Some(ProvedValue {
@@ -66,87 +66,75 @@ impl Peers {
                     ciphertext: ciphertext(handle).into(),
                 })
             };
-            let values = handles.into_iter().map(value).collect();
-            async move {
-                tokio::time::sleep(2 * ROUND_TRIP).await;
-                Ok(values)
-            }
+            after_a_while(handles.into_iter().map(value).collect())
+        };
+        let ciphertexts = |AskCiphertexts(handles)| {
+            after_a_while(handles.into_iter().map(|handle| Some(ciphertext(handle).into())).collect())
+        };
+        let votes = Subscribers::router(|_| 4, || Ok(()), move |(), stream| voter.clone().serve(stream));
+        votes.answer(values).answer(ciphertexts)
+    }
+
+    /// Its shares begin with the reader's session key.
+    pub fn key_node(self: Arc<Self>, epoch: u32) -> Router {
+        Router::new().answer(move |AskShares { block, asks, .. }| {
+            self.asks.fetch_add(asks.len() as u64, Relaxed);
+            let answer = |ask: &Arc<ShareAsk>| {
+                let mut sealed = ask.warrant.session_key().to_vec();
+                sealed.resize(SEAL_BYTES + 32 * usize::from(LIMBS) * ask.warrant.handles().len(), 0);
+                Ok(sealed.into())
+            };
+            after_a_while(Shares {
+                epoch,
+                finalized: block,
+                answers: asks.iter().map(answer).collect(),
+                ..Shares::default()
+            })
         })
     }
+}
 
-    pub fn key_node(
-        self: Arc<Self>,
-        network: Arc<Network>,
-        chain: Arc<Chain>,
-        statement_lag_s: u64,
-    ) -> Router {
-        let serve =
-            move |(), stream| self.clone().serve(stream, network.clone(), chain.clone(), statement_lag_s);
-        Subscribers::router(|_| 4, || Ok(()), serve)
-    }
+async fn after_a_while<T>(reply: T) -> Result<T, Refusal> {
+    tokio::time::sleep(2 * ROUND_TRIP).await;
+    Ok(reply)
+}
 
-    async fn serve(
-        self: Arc<Self>,
-        Subscriber { outbox, mut inbox, .. }: Subscriber<WantShares>,
-        network: Arc<Network>,
-        chain: Arc<Chain>,
-        statement_lag_s: u64,
-    ) {
-        let (mut wanted, mut by_second) = (HashMap::new(), BTreeMap::<u64, Vec<RequestId>>::new());
-        let (mut pushes, mut credit) = (interval(PUSH_INTERVAL), 0);
+/// It has a net pay as soon as that is in a block, and the other amounts some time after finality.
+pub struct Voter {
+    pub identity: Identity,
+    pub network: Arc<Network>,
+    pub chain: Arc<Chain>,
+    pub statement_lag_s: u64,
+}
+
+impl Voter {
+    async fn serve(self: Arc<Self>, Subscriber { outbox, mut inbox, .. }: Subscriber<WantResults>) {
+        let (mut wanted, mut due) = (HashSet::new(), Vec::new());
+        let (mut by_second, mut pushes) = (BTreeMap::<u64, Vec<Vote>>::new(), interval(PUSH_INTERVAL));
         pushes.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        outbox.send(Shares { credit: WINDOW_LIMBS, ..Shares::default() }).await;
         loop {
             tokio::select! {
                 message = inbox.recv() => {
-                    let Some(WantShares { cancel, add }) = message else { return };
-                    cancel.iter().for_each(|id| drop(wanted.remove(id)));
-                    self.wants.fetch_add(add.len() as u64, Relaxed);
-                    for want in add {
-                        credit += want.credit();
-                        let Want::Direct { signed, delivery, .. } = want else { continue };
-                        let (id, handles) = (signed.request.id(&network), signed.request.handles.clone());
-                        let lag_s = match handles.len() {
-                            1 => 0,
-                            // The crowd's.
-                            2 => continue,
-                            _ => statement_lag_s,
-                        };
-                        by_second.entry(u64::from(Payment::of(handles[0]).second) + lag_s).or_default().push(id);
-                        wanted.insert(id, (handles, delivery.omits_ciphertexts));
+                    let Some(WantResults { cancel, add }) = message else { return };
+                    cancel.iter().for_each(|name| _ = wanted.remove(name));
+                    // The crowd's lists have two.
+                    for list in add.into_iter().filter(|list| list.len() != 2) {
+                        let digests = Vec::from_iter(list.iter().map(|&handle| Digest::of(&ciphertext(handle))));
+                        let second = u64::from(Payment::of(list[0]).second) + self.statement_lag_s;
+                        let line = if list.len() == 1 { &mut due } else { by_second.entry(second).or_default() };
+                        line.push(Vote::on_list(&list, &digests));
+                        wanted.insert(list_name(&list));
                     }
                 }
                 _ = pushes.tick() => {
-                    let (mut push, mut bytes) = (Shares { credit: std::mem::take(&mut credit), ..Shares::default() }, 0);
-                    let later = by_second.split_off(&(chain.final_second() + 1));
-                    for id in std::mem::replace(&mut by_second, later).into_values().flatten() {
-                        let Some((handles, omits_ciphertexts)) = wanted.remove(&id) else { continue };
-                        bytes += push.answers.push_mut((id, answer(id, &handles, omits_ciphertexts))).1.size_bytes();
-                        if bytes > MAX_MESSAGE_BYTES / 4 {
-                            outbox.send(std::mem::take(&mut push)).await;
-                            bytes = 0;
-                        }
-                    }
-                    if push != Shares::default() {
-                        outbox.send(push).await;
+                    let later = by_second.split_off(&(self.chain.final_second() + 1));
+                    due.extend(std::mem::replace(&mut by_second, later).into_values().flatten());
+                    due.retain(|vote| wanted.remove(&vote.handle));
+                    for votes in std::mem::take(&mut due).chunks(MAX_ASK) {
+                        outbox.send(SignedVotes::sign(&self.network, &self.identity, votes.to_vec())).await;
                     }
                 }
             }
         }
     }
-}
-
-/// Its share begins with the request's id.
-fn answer(id: RequestId, handles: &[Handle], omits_ciphertexts: bool) -> Answer {
-    let mut sealed = id.to_vec();
-    sealed.resize(SEAL_BYTES + 32 * usize::from(LIMBS) * handles.len(), 0);
-    let mut answer =
-        Answer { sealed: sealed.into(), path: vec![0; SIGNED_PATH_BYTES].into(), ..Answer::default() };
-    let ciphertexts = handles.iter().map(|&handle| ciphertext(handle));
-    if omits_ciphertexts {
-        answer.omitted = ciphertexts.map(|bytes| Digest::of(&bytes)).collect();
-    } else {
-        answer.ciphertexts = ciphertexts.map(Into::into).collect();
-    }
-    answer
 }

@@ -5,7 +5,7 @@
 
 use std::{
     collections::BTreeMap,
-    net::{IpAddr, SocketAddr},
+    net::IpAddr,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -23,11 +23,12 @@ use tokio::{
     task::JoinSet,
     time::{Instant, sleep, sleep_until, timeout_at},
 };
-use veilpay_node::http;
+use veilpay_node::{http, tls};
 use veilpay_protocol::{
-    B256, Handle, Network, Request, RequestId,
+    B256, Handle, Network, Read,
     frames::{Encoding, FrameReader},
-    gateway::{DECRYPT_PATH, DecryptCall, DecryptLine, HEDGE_STEP_MS, Problem},
+    gateway::{Ask, DECRYPT_PATH, DecryptCall, DecryptLine, DirectReads, HEDGE_STEP_MS, Problem},
+    permit::{Permit, Ticket},
     wire,
 };
 
@@ -61,8 +62,12 @@ enum Kind {
 struct Readers {
     network: Arc<Network>,
     chain: Arc<Chain>,
-    gateway: SocketAddr,
+    url: String,
+    /// Empty if every call has a connection of its own.
     shared: Vec<Client>,
+    began: Instant,
+    /// How many reads opened in each second.
+    opened: Mutex<BTreeMap<u64, u64>>,
     ends: Instant,
     calls: AtomicU64,
     /// From finality, or from its start if that is later, and whether it was answered.
@@ -74,8 +79,10 @@ pub async fn play(args: &Args, site: &Site) -> Result<Value> {
     let readers = Arc::new(Readers {
         network: site.network.clone(),
         chain: site.chain.clone(),
-        gateway: site.address,
-        shared: (0..SHARED_CONNECTIONS).map(connection).collect::<Result<_>>()?,
+        url: format!("{}{DECRYPT_PATH}", site.url),
+        shared: (0..if args.tls { 0 } else { SHARED_CONNECTIONS }).map(connection).collect::<Result<_>>()?,
+        began: Instant::now(),
+        opened: Mutex::default(),
         ends: Instant::now() + Duration::from_secs(args.seconds) + DRAIN,
         calls: AtomicU64::new(0),
         waits: Mutex::default(),
@@ -87,7 +94,11 @@ pub async fn play(args: &Args, site: &Site) -> Result<Value> {
     }
     let waits = std::mem::take(&mut *readers.waits.lock());
     let waits: BTreeMap<_, _> = waits.into_iter().map(|(kind, waits)| (kind, summary(waits))).collect();
-    Ok(json!({ "calls": readers.calls.load(Relaxed), "wait_ms": waits }))
+    let opened =
+        readers.opened.lock().range(args.seconds / 2..args.seconds).map(|(_, count)| count).sum::<u64>();
+    // Over the second half of the time in which reads begin.
+    let opened_per_s = opened / args.seconds.div_ceil(2);
+    Ok(json!({ "calls": readers.calls.load(Relaxed), "opened_per_s": opened_per_s, "wait_ms": waits }))
 }
 
 fn summary(mut waits: Vec<(Duration, bool)>) -> Value {
@@ -101,7 +112,9 @@ fn summary(mut waits: Vec<(Duration, bool)>) -> Value {
 fn connection(index: u32) -> Result<Client> {
     let from = IpAddr::from([127, 0, 1, 1 + (index % ADDRESSES) as u8]);
     let builder = http::builder().http2_prior_knowledge().http2_initial_connection_window_size(16 << 20);
-    Ok(builder.local_address(from).build()?)
+    let mut tls = (*tls::client_config()).clone();
+    (tls.alpn_protocols, tls.resumption) = (vec![b"h2".to_vec()], rustls::client::Resumption::disabled());
+    Ok(builder.tls_backend_preconfigured(tls).local_address(from).build()?)
 }
 
 impl Readers {
@@ -150,18 +163,19 @@ impl Readers {
             tokio::select! { outcome = self.ask(kind, payment, 0) => outcome, outcome = hedged => outcome }
         };
         let outcome = timeout_at(self.ends, any).await;
+        *self.opened.lock().entry(self.began.elapsed().as_secs()).or_default() += u64::from(outcome.is_ok());
         let wait = since.map_or(Duration::ZERO, |since| since.elapsed());
         self.waits.lock().entry(kind).or_default().push((wait, outcome.is_ok()));
         outcome.unwrap_or(Ok(()))
     }
 
     async fn ask(&self, kind: Kind, payment: Payment, hedge: u8) -> Result<()> {
-        let client = if kind == Kind::ColdPayslip {
+        if kind == Kind::ColdPayslip {
             self.chain.until_final(payment.second).await;
-            connection(rand::random())?
-        } else {
-            self.shared.choose(&mut rand::thread_rng()).expect("there are some").clone()
-        };
+        }
+        let shared =
+            self.shared.choose(&mut rand::thread_rng()).filter(|_| kind != Kind::ColdPayslip).cloned();
+        let client = shared.map_or_else(|| connection(rand::random()), Ok)?;
         let list = payment.granted();
         let handles = match kind {
             Kind::Payslip | Kind::ColdPayslip => &list[..1],
@@ -176,9 +190,9 @@ impl Readers {
         Ok(())
     }
 
-    /// It wants two old values, which these key nodes never answer.
+    /// It wants two values that these operators do not have.
     async fn crowd_in(self: Arc<Self>, index: u32) -> Result<()> {
-        let payment = Payment { second: 0, index: index % OLD_PAYMENTS };
+        let payment = Payment { second: 0, index: OLD_PAYMENTS + index };
         let (client, handles) = (connection(index)?, &payment.granted()[..2]);
         let ((id, body), mut pause) =
             (self.sign(payment, handles, 1), 4 * CROWDS_PAUSE.mul_f64(rand::random()));
@@ -189,12 +203,22 @@ impl Readers {
         }
     }
 
-    fn sign(&self, payment: Payment, handles: &[Handle], hedge: u8) -> (RequestId, Bytes) {
-        let reader = self.chain.workers.of(payment);
-        let expiry = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() + 3600;
-        let request = Request::new(reader.address(), handles.to_vec(), B256::new(rand::random()), expiry);
-        let signed = Request { grants: vec![payment.granted()], ..request }.sign(&self.network, reader);
-        (signed.request.id(&self.network), wire::encode(&DecryptCall { hedge, ..signed.into() }).into())
+    /// Each read has a permit of its own. Gives its session key too.
+    fn sign(&self, payment: Payment, handles: &[Handle], hedge: u8) -> (B256, Bytes) {
+        let (reader, session_key) = (self.chain.workers.of(payment), B256::new(rand::random()));
+        let expires_at = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() + 1800;
+        let addresses = Vec::from_iter(self.network.gateways.iter().map(|it| it.address));
+        let (mut tickets, gateways) = Ticket::issue(&rand::random(), &addresses);
+        let permit =
+            Permit { account: reader.address(), session_key, app: Default::default(), expires_at, gateways };
+        let reads =
+            vec![Read { handles: handles.to_vec(), grants: vec![payment.granted()], ..Read::default() }];
+        let ask = Ask::Direct(DirectReads {
+            permit: permit.sign(&self.network, reader),
+            ticket: tickets.remove(0),
+            reads,
+        });
+        (session_key, wire::encode(&DecryptCall { ask, skip: Vec::new(), hedge }).into())
     }
 
     /// `None` once a threshold have answered, or else how long the gateway wants the reader to stay away.
@@ -202,12 +226,12 @@ impl Readers {
         &self,
         client: &Client,
         body: Bytes,
-        id: RequestId,
+        id: B256,
         handles: &[Handle],
     ) -> Result<Option<Duration>> {
         self.calls.fetch_add(1, Relaxed);
         let binary = Encoding::Binary.media_type();
-        let call = client.post(format!("http://{}{DECRYPT_PATH}", self.gateway));
+        let call = client.post(&self.url);
         let call = call.header(header::CONTENT_TYPE, binary).header(header::ACCEPT, binary).body(body);
         let Ok(mut reply) = call.send().await else { return Ok(Some(Duration::ZERO)) };
         if !reply.status().is_success() {
@@ -233,7 +257,7 @@ impl Readers {
                         .map(|it| &it[..])
                         .eq(handles.iter().map(|&it| ciphertext(it)))
                         && group.shares.iter().all(|share| share.sealed.starts_with(&id[..]));
-                    ensure!(is_right, "request {id} got another's answer");
+                    ensure!(is_right, "session {id} got another's answer");
                     answered = group.shares.iter().fold(answered, |all, share| all | 1 << share.key_node);
                 }
                 if answered.count_ones() as usize >= self.network.key_nodes.threshold {

@@ -1,6 +1,8 @@
 //! A real ledger and one real gateway, in a network of the full size.
 
-use std::{collections::BTreeMap, net::SocketAddr, process::Command, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap, net::SocketAddr, path::PathBuf, process::Command, sync::Arc, time::Duration,
+};
 
 use alloy_primitives::U256;
 use anyhow::{Context, Result};
@@ -15,10 +17,14 @@ use veilpay_localnet::{
     Options, Ports, Process, ProcessGroup,
     deployment::{self, CommitteeFile},
 };
-use veilpay_node::{CancellationToken, NodeConfig, Server, http, identity_file, network_file};
+use veilpay_node::{CancellationToken, NodeConfig, Server, TlsFiles, http, identity_file, network_file, tls};
 use veilpay_protocol::{GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo};
 
-use crate::{Args, ledger::Chain, peers::Peers};
+use crate::{
+    Args,
+    ledger::Chain,
+    peers::{Peers, Voter},
+};
 
 /// Only a bound on a hang.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -28,7 +34,8 @@ pub struct Site {
     pub chain: Arc<Chain>,
     pub peers: Arc<Peers>,
     pub gateway: Process,
-    pub address: SocketAddr,
+    /// The gateway's.
+    pub url: String,
     _kept: (Process, ProcessGroup, Ports, TempDir),
 }
 
@@ -39,18 +46,25 @@ impl Site {
         let (ledger_address, feed_address, address) = (ports.take()?, ports.take()?, ports.take()?);
         let (binary, file) = (args.binary.as_ref().unwrap_or(&sizes.binary), |name| dir.path().join(name));
 
+        let tls = args.tls.then(|| certify(file("certificate.pem"), file("key.pem"))).transpose()?;
+        let gateway_url = format!("{}://{address}", if args.tls { "https" } else { "http" });
+
         let mut command = Command::new(binary);
         command.args(["ledger", "--chain-id=31415", "--block-ms=1000", "--data"]).arg(file("ledger"));
         command.args([format!("--listen={ledger_address}"), format!("--fund={}", funder.address())]);
         command.arg("--witness-beside").arg(file("witness"));
         let ledger = group.spawn(&mut command, &file("ledger.log"))?;
-        until_ready(ledger_address).await.context("the ledger does not start")?;
+        until_ready(&url(ledger_address)).await.context("the ledger does not start")?;
 
         let servers = |count| try_join_all((0..count).map(|_| Server::bind(([127, 0, 0, 1], 0).into())));
         let (operators, key_nodes) = (servers(sizes.operators).await?, servers(sizes.key_nodes).await?);
-        let committee = committee(&sizes, &operators, &key_nodes, address);
+
         let (rpc, account) =
             (Rpc::new(url(ledger_address))?, identity_file::read_or_create(&file("identity.key"))?);
+        let voters = Vec::from_iter(operators.iter().map(|_| identity()));
+        let mut committee = committee(&sizes, &operators, &key_nodes, address);
+        committee.operators.iter_mut().zip(&voters).for_each(|(info, voter)| info.address = voter.address());
+        committee.gateways[0].address = account.address();
         let funder = Sender::new(&Watcher::start(rpc.clone()).await?, funder);
         deployment::fund(&funder, &[account.address()], U256::from(u64::MAX)).await?;
         let deployed = deployment::deploy(&funder, &committee).await?;
@@ -62,30 +76,37 @@ impl Site {
             network.contracts.executor,
             peers.root(),
         )?;
-        for server in operators {
-            tokio::spawn(server.run(peers.clone().operator(), CancellationToken::new()));
+        for (server, identity) in operators.into_iter().zip(voters) {
+            let voter = Voter {
+                identity,
+                network: network.clone(),
+                chain: chain.clone(),
+                statement_lag_s: args.statement_lag_s,
+            };
+            tokio::spawn(server.run(peers.clone().operator(voter.into()), CancellationToken::new()));
         }
         for server in key_nodes {
-            let router = peers.clone().key_node(network.clone(), chain.clone(), args.statement_lag_s);
-            tokio::spawn(server.run(router, CancellationToken::new()));
+            tokio::spawn(
+                server.run(peers.clone().key_node(network.key_nodes.epoch), CancellationToken::new()),
+            );
         }
 
         network_file::write(&file("network.toml"), &network)?;
-        NodeConfig { io_threads: Some(args.threads), ..NodeConfig::new("network.toml", address) }
+        NodeConfig { io_threads: Some(args.threads), tls, ..NodeConfig::new("network.toml", address) }
             .write(&file("node.toml"))?;
         let mut command = Command::new("env");
         command.args(args.cores.iter().flat_map(|cores| ["taskset", "-c", cores])).arg(binary);
         let gateway =
             group.spawn(command.args(["gateway", "--config"]).arg(file("node.toml")), &file("node.log"))?;
-        until_ready(address)
+        until_ready(&gateway_url)
             .await
             .with_context(|| std::fs::read_to_string(file("node.log")).unwrap_or_default())?;
-        Ok(Self { network, chain, peers, gateway, address, _kept: (ledger, group, ports, dir) })
+        Ok(Self { network, chain, peers, gateway, url: gateway_url, _kept: (ledger, group, ports, dir) })
     }
 
     /// The gateway's counters that have no labels. They say where calls were lost, and how busy its pool was.
     pub async fn counters(&self) -> Result<BTreeMap<String, u64>> {
-        let text = http::client().get(url(self.address) + "/metrics").send().await?.text().await?;
+        let text = http::client().get(format!("{}/metrics", self.url)).send().await?.text().await?;
         let counter = |line: &str| {
             let (name, count) = line.strip_prefix("veilpay_")?.split_once("_total ")?;
             Some((name.to_owned(), count.parse().ok()?))
@@ -128,8 +149,17 @@ fn url(address: SocketAddr) -> String {
     format!("http://{address}")
 }
 
-async fn until_ready(address: SocketAddr) -> Result<()> {
-    let (client, url) = (http::client(), url(address) + "/readyz");
+/// Writes a certificate that this process trusts.
+fn certify(certificate: PathBuf, key: PathBuf) -> Result<TlsFiles> {
+    let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()])?;
+    std::fs::write(&certificate, made.cert.pem())?;
+    std::fs::write(&key, made.signing_key.serialize_pem())?;
+    tls::trust(&certificate)?;
+    Ok(TlsFiles { certificate, key })
+}
+
+async fn until_ready(url: &str) -> Result<()> {
+    let (client, url) = (http::client(), format!("{url}/readyz"));
     let poll = async {
         while !client.get(&url).send().await.is_ok_and(|reply| reply.status().is_success()) {
             sleep(Duration::from_millis(50)).await;

@@ -6,12 +6,15 @@ use veilpay_chain::Tx;
 use veilpay_payroll::network_of;
 use veilpay_payroll_client::{
     Backing, Founding, Step,
-    abi::{self, Contract, Period, Posting::Payment},
+    abi::{self, Contract, Period},
 };
-use veilpay_protocol::{Handle, Identity, Network};
+use veilpay_protocol::{
+    Handle, Identity, Network,
+    table::{FOOTER, Table},
+};
 
 use crate::{
-    model::{Entry, Payslip},
+    model::{Entry, NET, Payslip},
     population::{Population, Rates},
 };
 
@@ -24,8 +27,11 @@ const CREATION_GAS: u64 = 3_000_000;
 const CALL_GAS: u64 = 1_000_000;
 /// Enough to check a byte of the key nodes' signatures, of which there may be any number.
 const GAS_PER_BYTE: u64 = 120;
-/// For a worker's sums, which the contract works out from each earlier payment of the year.
-const GAS_PER_EARLIER_PAYMENT: u64 = 32_000;
+
+// The steps of a regular batch, as in `Recipe.sol`.
+const PAYSLIP_STEPS: [u8; 15] = [2, 3, 4, 5, 6, 11, 12, 13, 14, 15, 16, 17, 18, 19, 0];
+/// It and all later steps are no payment's own. They carry the proof's verdict into the books, and check a funding.
+const FIRST_CHECKING_STEP: u8 = 27;
 
 alloy_sol_types::sol!(Workbench, "../../contracts/artifacts/Workbench.abi.json");
 
@@ -88,18 +94,14 @@ pub fn period(run: usize) -> Period {
     Period { first: day, last: day, offCycle: B256::ZERO }
 }
 
-/// Regular payments, from each worker's account and bonus.
-///
-/// The contract numbers runs as they reach it, which a reorganization can change. So each payment's note has the
-/// schedule's number, for readers in other processes. The first run's notes are empty.
-pub fn batch(run: usize, bonuses: impl Iterator<Item = (Address, Bytes)>) -> Step {
-    let note: Bytes = run.to_be_bytes().into_iter().skip_while(|&byte| byte == 0).collect();
-    let payment =
-        |(account, bonus)| Payment { account, inputs: vec![bonus], sums: Vec::new(), note: note.clone() };
-    let payments: Vec<_> = bonuses.map(payment).collect();
-    let replay_gas = GAS_PER_EARLIER_PAYMENT * (run * payments.len()) as u64;
-    let step = Step::pay(period(run), false, run as u32 + 1, payments);
-    Step { gas: step.gas.map(|gas| gas + replay_gas), ..step }
+/// Regular payments. The `inputs` are for [`bindings::batch`](veilpay_payroll_client::bindings::batch).
+pub fn batch(run: usize, accounts: Vec<Address>, inputs: Bytes) -> abi::Batch {
+    abi::Batch::regular(period(run), run as u32 + 1, accounts, inputs)
+}
+
+/// Whether an operation of a batch's table is beside the 27 of each payment.
+pub fn is_checking(result: Handle) -> bool {
+    result.row() == Some(FOOTER) && result.step() >= Some(FIRST_CHECKING_STEP)
 }
 
 /// A call of a firm that needs no approval.
@@ -116,26 +118,39 @@ pub fn event<E: SolEvent>(log: &Log) -> Option<E> {
     (log.topics().first() == Some(&E::SIGNATURE_HASH)).then(|| E::decode_log_data(&log.data).ok())?
 }
 
-/// What a log of this firm's payroll means for the model. `run` is that of the latest payment, whose batch's books follow it.
-pub fn payroll_entry(population: &Population, firm: usize, log: &Log, run: &mut usize) -> Option<Entry> {
-    if let Some(Contract::Paid { account, payslip, note, .. }) = event(log) {
-        *run = note.iter().fold(0, |run, &byte| run << 8 | usize::from(byte));
-        let payslip = Box::new(Payslip(<[B256; _]>::try_from(payslip).ok()?.map(Handle)));
-        Some(Entry::Paid { worker: population.worker_at(account)?, run: *run, payslip })
+/// The schedule's number for a batch's run, by the first day in its label. The contract numbers runs as they reach it,
+/// which a reorganization can change.
+fn run_of(table: &Table) -> usize {
+    let label = table.header().label;
+    u16::from_be_bytes([label[5], label[6]]).wrapping_sub(FIRST_DAY).into()
+}
+
+/// What a log of this firm's payroll means for the model. `table` is the latest that any firm has run.
+pub fn payroll_entry(
+    population: &Population,
+    firm: usize,
+    log: &Log,
+    table: Option<&Table>,
+) -> Option<Entry> {
+    if let Some(Contract::Posted { account, net, .. }) = event(log) {
+        let (table, net) = (table?, Handle(net));
+        let handles =
+            Vec::from_iter(PAYSLIP_STEPS.into_iter().filter_map(|step| table.handle(net.row()?, step)));
+        let payslip = Payslip(handles.try_into().ok()?);
+        // Any other stays unpaid in the model, which is a finding.
+        let worker = population.worker_at(account).filter(|_| payslip.0[NET] == net)?;
+        Some(Entry::Paid { worker, run: run_of(table), payslip: Box::new(payslip) })
     } else if let Some(Contract::Booked { payments, books, .. }) = event(log) {
         let [totals @ .., treasury] = <[B256; 7]>::try_from(books).ok()?.map(Handle);
-        Some(Entry::Booked {
-            firm,
-            run: *run,
-            payments: payments as usize,
-            totals: Box::new(totals),
-            treasury,
-        })
-    } else if let Some(Contract::Funded { treasury, .. }) = event(log) {
-        Some(Entry::Funded { firm, treasury: Handle(treasury) })
-    } else {
-        let Contract::AdvanceSettled { account, draw, .. } = event(log)?;
+        let (run, payments) = (run_of(table?), payments as usize);
+        Some(Entry::Booked { firm, run, payments, totals: Box::new(totals), treasury })
+    } else if let Some(Contract::AdvanceSettled { account, draw, .. }) = event(log) {
         Some(Entry::AdvanceSettled { worker: population.worker_at(account)?, draw: Handle(draw) })
+    } else {
+        let treasury = (event(log).map(|Contract::Funded { treasury, .. }| treasury))
+            .or_else(|| event(log).map(|Contract::Deposited { treasury, .. }| treasury))
+            .or_else(|| event(log).map(|Contract::DepositsTaken { treasury }| treasury))?;
+        Some(Entry::Funded { firm, treasury: Handle(treasury) })
     }
 }
 

@@ -112,12 +112,6 @@ impl Lead<'_> {
                 .push("the network has no registrar, so all work was covered, that of attackers too".into());
         }
 
-        if scenario.spares > 0 {
-            let note =
-                "the spares only wait for a seat, as newcomers do: nothing in the product seats them yet";
-            measured.notes.push(note.into());
-        }
-
         let asks = AskMeter::start(target.key_nodes()).await;
         let clock = self.start.clock(&indexer, scenario.ledger.block_ms).await?;
         eprintln!("the clock starts at Unix time {:.3}", clock.start_unix_s());
@@ -244,7 +238,14 @@ impl Lead<'_> {
             Err(error) => offered.errors.push(format!("the history is incomplete: {error:#}")),
         }
         match target.seats_swapped(ctx.rpc()).await {
-            Ok(count) => measured.seats_swapped = count,
+            Ok(seats) => {
+                let faultless = ctx.population.scenario.faultless(Role::Operator);
+                let wronged = seats.iter().filter(|seat| faultless.contains(seat));
+                offered
+                    .errors
+                    .extend(wronged.map(|seat| format!("operator {seat} had no fault, and lost its seat")));
+                measured.seats_swapped = seats.len();
+            }
             Err(error) => offered.errors.push(format!("the seats are unknown: {error:#}")),
         }
         measured.saving_s = began.elapsed().as_secs_f64();

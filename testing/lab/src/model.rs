@@ -28,10 +28,27 @@ const BONUS: usize = 14;
 /// A payroll contract's word that something happened.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Entry {
-    Paid { worker: usize, run: usize, payslip: Box<Payslip> },
-    Booked { firm: usize, run: usize, payments: usize, totals: Box<Split<Handle>>, treasury: Handle },
-    Funded { firm: usize, treasury: Handle },
-    AdvanceSettled { worker: usize, draw: Handle },
+    Paid {
+        worker: usize,
+        run: usize,
+        payslip: Box<Payslip>,
+    },
+    Booked {
+        firm: usize,
+        run: usize,
+        payments: usize,
+        totals: Box<Split<Handle>>,
+        treasury: Handle,
+    },
+    /// Also the deposit of set-up, after which nothing is due either.
+    Funded {
+        firm: usize,
+        treasury: Handle,
+    },
+    AdvanceSettled {
+        worker: usize,
+        draw: Handle,
+    },
 }
 
 /// The list that a worker is granted for a regular payment.
@@ -69,6 +86,8 @@ pub struct ReferenceModel {
     population: Arc<Population>,
     accounts: HashMap<usize, Box<Account>>,
     treasuries: Vec<i128>,
+    /// The handle of each, while no payment is due.
+    settled: Vec<Option<Handle>>,
     totals: HashMap<(usize, usize), Split<i128>>,
     paid: HashSet<(usize, usize)>,
     /// The cents of each draw that was sent and has not settled.
@@ -107,6 +126,7 @@ impl ReferenceModel {
                 .iter()
                 .map(|firm| i128::from(firm.funding_cents) * MICROS_PER_CENT)
                 .collect(),
+            settled: vec![None; population.firms.len()],
             totals: HashMap::new(),
             paid: HashSet::new(),
             draws: HashMap::new(),
@@ -119,15 +139,22 @@ impl ReferenceModel {
         self.draws.insert(draw, cents);
     }
 
+    /// A firm's final treasury, if no payment is due and it holds so much.
+    pub fn settled_at(&self, firm: usize, micros: i128) -> Option<Handle> {
+        self.settled[firm].filter(|_| self.treasuries[firm] == micros)
+    }
+
     /// Takes the next finalized entry, and says what its handles must hold and what is amiss.
     pub fn enter(&mut self, entry: &Entry) -> Vec<Record> {
         match *entry {
             Entry::Paid { worker, run, ref payslip } => self.pay(worker, run, payslip),
             Entry::AdvanceSettled { worker, draw } => self.settle(worker, draw).into_iter().collect(),
             Entry::Funded { firm, treasury } => {
+                self.settled[firm] = Some(treasury);
                 vec![expected(treasury, self.treasuries[firm], "a treasury after its funding")]
             }
             Entry::Booked { firm, run, ref totals, treasury, .. } => {
+                self.settled[firm] = None;
                 let sums = self.totals.get(&(firm, run)).copied().unwrap_or_default();
                 let treasury = expected(treasury, self.treasuries[firm], "a treasury");
                 each_expected(&**totals, sums, "a run's total").chain([treasury]).collect()

@@ -371,7 +371,14 @@ impl Plan {
     pub fn witness(&self, network: Arc<Network>, recorder: Recorder) -> Result<Witness> {
         let members = self.nodes(Role::Key).chain(self.nodes(Role::Gateway));
         let callers = members.map(|node| self.identity(&node.name()).map(Arc::new)).collect::<Result<_>>()?;
+        let network = Arc::new(Network { spares: self.spares()?, ..Network::clone(&network) });
         Ok(Witness::start(network, Rpc::new(self.replica_urls().join(","))?, recorder).calling_as(callers))
+    }
+
+    pub fn spares(&self) -> Result<Vec<OperatorInfo>> {
+        let spare =
+            |it: &Process| Ok(OperatorInfo { address: self.identity(&it.name())?.address(), url: it.url() });
+        self.all(Service::Spare).map(spare).collect()
     }
 
     /// More than two thirds of each committee are its quorum: 14 of 20, and 9 of 13.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use alloy_primitives::{Address, Bytes};
+use alloy_primitives::{Address, Bytes, keccak256};
 use anyhow::Result;
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use tokio::sync::oneshot;
@@ -48,6 +48,22 @@ impl Prover {
         let input = input.expect("the population's amounts fit their widths");
         self.recorder.record(Record::Input { handle: input.handle.0, value: value.into() });
         input
+    }
+
+    /// The same for all inputs of one table, each with its width.
+    pub fn prove_batch(&self, to: Destination, values: &[(u64, u8)]) -> Bytes {
+        let bytes = self.client.encrypt_batch_blocking(values, to.app, to.sender);
+        let bytes = bytes.expect("the population's amounts fit their widths");
+        let values = Some(values.iter().map(|&(value, _)| value.into()).collect());
+        self.recorder.record(Record::Batch { hash: keccak256(&bytes), values });
+        bytes
+    }
+
+    /// Proves a batch that nobody waits for yet. It takes one core.
+    pub async fn batch_ahead(&self, to: Destination, values: Vec<(u64, u8)>) -> Bytes {
+        let (prover, (done, result)) = (self.clone(), oneshot::channel());
+        self.bulk.spawn_fifo(move || drop(done.send(prover.prove_batch(to, &values))));
+        result.await.expect("a panic in the pool ends the process")
     }
 
     /// Proves a few values, each with its width, for which somebody is waiting.

@@ -114,6 +114,8 @@ mod tests {
             [2 * 2000 * 280, 50 + 5000 * 5, 150 * 20 * 5, 160 * 2 * (2 * 135 + 30)];
         let covers = 320 * (7 * 5 + 5 * 25 + 3 * 50);
         let funding = 2 * 120 * (9 * 5 + 5 * 25 + 5 * 50);
+        let batches = population.firms.iter().map(|it| it.workers.len().div_ceil(20) as u64).sum::<u64>();
+        let pay = pay + 2 * batches * (2 * 5 + 25);
         let total_ms: u64 = firms.iter().map(|(_, bucket)| bucket.capacity_ms).sum();
         assert_eq!(total_ms, 2 * (pay + funding + chain + hot + credit + covers));
         assert_eq!(owner, [(population.owner().address(), once(2 * 160 * 50))], "the bad inputs");

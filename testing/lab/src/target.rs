@@ -20,7 +20,6 @@ use veilpay_scenario::{OPERATORS, Pad, Role, Scenario};
 
 use crate::{
     context::LoadContext,
-    layout::Service,
     measure::{Offered, Probe, SPARE, Sampled, Sampler, on_runtime, role_of},
     milestone::Milestone,
     plan::{FUNDER, Plan, REGISTRAR, Remotes},
@@ -109,9 +108,8 @@ impl Target {
         let identities =
             |role| plan.nodes(role).map(|node| plan.identity(&node.name())).collect::<Result<Vec<_>>>();
         let bad_gateway = identities(Role::Gateway)?.pop().filter(|_| plan.records_all);
-        let spares = plan.all(Service::Spare).map(|spare| Ok(plan.identity(&spare.name())?.address()));
         Ok(Self {
-            spares: spares.collect::<Result<_>>()?,
+            spares: plan.spares()?.iter().map(|spare| spare.address).collect(),
             witness: Some(plan.witness(network.clone(), recorder)?),
             network,
             funder: Arc::new(plan.identity(FUNDER)?),
@@ -210,13 +208,14 @@ impl Target {
             .is_none_or(|testbed| testbed.injections().committee_changes() == scenario.replaces.len())
     }
 
-    /// How many operators' seats the spares hold, by the finalized ledger.
-    pub async fn seats_swapped(&self, rpc: &Rpc) -> Result<usize> {
+    /// The operators' seats that the spares hold, by the finalized ledger.
+    pub async fn seats_swapped(&self, rpc: &Rpc) -> Result<Vec<usize>> {
         if self.spares.is_empty() {
-            return Ok(0);
+            return Ok(Vec::new());
         }
         let (sitting, _) = rpc.sitting(&self.network, Tag::Finalized).await?;
-        Ok(sitting.operators.iter().filter(|seat| self.spares.contains(&seat.address)).count())
+        let is_a_spares = |&seat: &usize| self.spares.contains(&sitting.operators[seat].address);
+        Ok((0..sitting.operators.len()).filter(is_a_spares).collect())
     }
 
     /// What the probes and pesterers on this machine have asked of key nodes.

@@ -75,16 +75,16 @@ async fn every_attack_reaches_the_ledger_is_checked_and_stays_out_of_the_honest_
         "three accounts share one quota, and set-up took none of it"
     );
 
-    // A small firm's funding takes 13 operations, and reads the treasury and a check.
-    assert_eq!([&report["operations"], &report["best_effort_operations"]], [2 * 27 + 13, 0]);
-    assert_eq!([&report["funding"]["operations"], &report["funding"]["reads"]], [13, 2]);
+    // A batch's verdict takes three operations. A small firm's funding takes four, and reads a check.
+    assert_eq!([&report["operations"], &report["best_effort_operations"]], [2 * 27 + 7, 0]);
+    assert_eq!([&report["funding"]["operations"], &report["funding"]["reads"]], [7, 1]);
     assert_eq!(report["wait_s"]["funded"]["count"], 1);
     assert_eq!(report["wait_s"]["payslip"]["count"], 2);
     // The first worker starts cold, and opens the other 13 amounts too, as `veilpay payslip` does.
     assert_eq!(report["wait_s"]["cold_payslip"]["count"], 1);
     assert_eq!(
         report["checked"]["plaintexts"],
-        2 + 13 + 7 + 2 + each("/handles_requested").iter().sum::<u64>()
+        2 + 13 + 7 + 1 + each("/handles_requested").iter().sum::<u64>()
     );
     let seconds = |key: &str| report["operator"][key].as_f64().unwrap();
     assert!(seconds("owed_pad_s") > 2.0 * 0.056 && seconds("pad_s") >= seconds("owed_pad_s"), "{report:#}");

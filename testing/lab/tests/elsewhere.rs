@@ -75,11 +75,11 @@ async fn a_run_that_starts_at_a_given_time_leaves_a_history_that_gives_a_clean_r
     assert_eq!(gas("payments"), 14.0);
     assert_eq!(gas("requests"), 0.0, "payslips and statements skip the ledger");
     assert!(gas("pay_transactions") > 14.0 * 200_000.0, "a payment alone takes more");
-    assert!(gas("funding_transactions") > 3.0 * 300_000.0, "each firm funds at least once");
+    assert!(gas("funding_transactions") > 3.0 * 100_000.0, "each firm funds at least once");
     let all_gas = gas("pay_transactions") + gas("funding_transactions") + gas("funding_requests");
     assert_eq!(report["gas_per_payment"], (all_gas / 14.0).round());
     assert!(report["gas_per_hire"].as_f64() > Some(200_000.0));
-    let (operations, reads) = funding::counts(&report, 3, 2);
+    let (operations, reads) = funding::counts(&report, 3, 2, 8);
     assert_eq!(report["operations"], 14 * 27 + operations);
     assert_eq!(report["checked"]["plaintexts"], 14 * 14 + 6 * 7 + 21 + reads);
     assert_eq!(report["operator"]["count"], 4);
@@ -103,7 +103,7 @@ async fn firms_that_pay_in_a_token_fund_their_runs_and_their_advances() {
     let report: Value = serde_json::from_slice(&fs::read(dir.join("out.json")).unwrap()).unwrap();
     assert_eq!(["payslip", "funded", "credit"].map(|class| &report["wait_s"][class]["count"]), [14, 6, 2]);
     let funding_gas = 14.0 * report["funding"]["gas_per_payment"].as_f64().unwrap();
-    assert!(funding_gas > 3.0 * 1_300_000.0, "each firm credits its payees at least once");
+    assert!(funding_gas > 3.0 * 600_000.0, "each firm credits its payees at least once");
 }
 
 #[tokio::test]

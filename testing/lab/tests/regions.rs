@@ -77,7 +77,9 @@ fn payday_crosses_three_regions_with_a_liar_and_a_lost_leader() {
     assert!(report["checked"]["shares"].as_u64() >= Some(3 * (9 + 24)), "{}", report["checked"]);
     assert_eq!(report["faults"].as_array().unwrap().len(), 3);
     assert!(said(&output).contains("operators that voted against accepted digests: 3 "), "{}", said(&output));
-    assert_eq!([&report["machines"], &report["seats_swapped"]], [1, 0]);
+    assert_eq!(report["machines"], 1);
+    // The run may end before the liar has lost its seat. Any other's loss is an error in the report.
+    assert!(report["seats_swapped"].as_u64().is_some_and(|count| count <= 1));
 
     let links = report["regions"]["links"].as_array().unwrap();
     for (pair, planned_ms) in [30.0, 60.0, 90.0].into_iter().enumerate() {

@@ -130,14 +130,15 @@ async fn machines_that_each_play_their_part_give_one_clean_report_even_once_the_
     assert_eq!(counts.map(|class| &report["wait_s"][class]["count"]), [14, 1, 14, 6, 6, 3, 21]);
     // The first flood requests can only be for what set-up made.
     assert!((1..=21).contains(&report["wait_s"]["old_value"]["count"].as_u64().unwrap()));
-    let (operations, reads) = funding::counts(&report, 3, 2);
+    let (operations, reads) = funding::counts(&report, 3, 2, 8);
     assert_eq!(report["operations"], 14 * 27 + 3 * 6 + operations);
     assert_eq!(report["checked"]["plaintexts"], 14 * 14 + 6 * 7 + 3 + 21 + reads);
     assert!(report["checked"]["shares"].as_u64() >= Some(3 * 262), "{}", report["checked"]);
     assert!(report["gas_per_payment"].as_f64() > Some(200_000.0));
     // A payment's logs have 27 handles, which no compression can shorten.
     assert!(report["bytes_per_payment"].as_f64() > Some(27.0 * 25.0), "{}", report["bytes_per_payment"]);
-    assert_eq!(report["seats_swapped"], 0);
+    // The run may end before the liar has lost its seat. Any other's loss is an error in the report.
+    assert!(report["seats_swapped"].as_u64().is_some_and(|count| count <= 1));
     assert!(report["operator"]["count"] == 3 && report["operator"]["owed_pad_s"].as_f64() > Some(0.0));
 
     let mut faults: Vec<_> = report["faults"].as_array().unwrap().iter().collect();

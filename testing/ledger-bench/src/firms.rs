@@ -10,7 +10,10 @@ use rand::seq::SliceRandom;
 use rand::{Rng, RngCore};
 use rand_chacha::ChaCha8Rng;
 use veilpay_chain::{Sender, Tag, Tx, Watcher};
-use veilpay_cipher::{InputContext, input_len, input_width, testing::retagged};
+use veilpay_cipher::{
+    InputContext, batch_len, input_len, input_width,
+    testing::{retagged, retagged_batch},
+};
 use veilpay_client::{Bucket, Quotas};
 use veilpay_localnet::deployment::{self, CommitteeFile};
 use veilpay_payroll::{approve, network_of};
@@ -48,9 +51,19 @@ impl Firm {
     pub fn noise(&self, sender: Address, limbs: u8) -> Bytes {
         let mut bytes = vec![0; noise_len(limbs)];
         rand::thread_rng().fill_bytes(&mut bytes);
+        retagged(&bytes, limbs, &self.context(sender)).into()
+    }
+
+    /// The same for the bonuses of so many workers, under one proof.
+    pub fn batch_noise(&self, sender: Address, workers: usize) -> Bytes {
+        let mut bytes = vec![0; batch_len(workers * usize::from(AMOUNT_LIMBS))];
+        rand::thread_rng().fill_bytes(&mut bytes);
+        retagged_batch(&bytes, &vec![AMOUNT_LIMBS; workers], &self.context(sender)).into()
+    }
+
+    fn context(&self, sender: Address) -> InputContext {
         let (chain_id, executor) = (self.network.chain_id, self.network.contracts.executor.into());
-        let context = InputContext { chain_id, executor, app: self.address.into(), sender: sender.into() };
-        retagged(&bytes, limbs, &context).into()
+        InputContext { chain_id, executor, app: self.address.into(), sender: sender.into() }
     }
 
     pub fn approve(&self, terms_version: u64, steps: &[Step]) -> Vec<Tx> {

@@ -3,15 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use alloy_primitives::{Address, B256, Bytes};
+use alloy_primitives::B256;
 use alloy_sol_types::SolEvent;
 use anyhow::{Context, Result, ensure};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
-use veilpay_payroll_client::abi::{Contract::Paid, Period, Posting::Payment};
+use veilpay_payroll_client::abi::{self, Contract::Posted, Period};
 use veilpay_payroll_client::{Step, bindings};
-use veilpay_payroll_rules::AMOUNT_LIMBS;
 
 use crate::firms::Batch;
 use crate::followers::Followers;
@@ -46,17 +45,16 @@ pub async fn pay(
         }
         payments += workers.len();
         tasks.spawn(async move {
-            let payment = |&account: &Address| {
-                let bonus = firm.noise(bindings::pay(&JANUARY_2027, account), AMOUNT_LIMBS);
-                Payment { account, inputs: vec![bonus], sums: Vec::new(), note: Bytes::new() }
-            };
+            let inputs = firm.batch_noise(bindings::batch(&JANUARY_2027, &workers), workers.len());
+            let batch = abi::Batch::regular(JANUARY_2027, 1, workers.clone(), inputs);
             // One approval for a whole run would need all of the run's inputs in memory.
-            let step = Step::pay(JANUARY_2027, false, 1, workers.iter().map(payment).collect());
+            let step = Step::pay(batch, None);
             let tx = firm.approve(terms_version, &[step]).remove(0);
             let receipt = firm.employer.send(tx.tip_at_least(tip_wei)).await?.included().await?;
             drop(permit);
             let paid = receipt.logs.iter().filter(|log| log.address == firm.address);
-            let paid = paid.filter_map(|log| Paid::decode_log_data(&log.data).ok()).map(|paid| paid.account);
+            let paid =
+                paid.filter_map(|log| Posted::decode_log_data(&log.data).ok()).map(|paid| paid.account);
             ensure!(
                 paid.eq(workers.iter().copied()),
                 "{} paid other workers than it named",

@@ -1,14 +1,14 @@
 //! Made-up firms, the events of their paydays, and the checkpoint that each block must get.
 //!
 //! Making a proof takes far longer than checking it, so the amounts of the rounds before the measured one are constants.
-//! Their ciphertexts depend only on a worker's place in its firm, so one firm's are kept for all.
+//! All workers then have the same ciphertexts, so one row's are kept for all.
 
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::{BTreeMap, HashMap},
     ops::Range,
 };
 
-use alloy_primitives::Log;
+use alloy_primitives::{Log, U256};
 use alloy_sol_types::SolEvent;
 use anyhow::Result;
 use rand::{Rng, SeedableRng};
@@ -16,38 +16,34 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use veilpay_cipher::{Ciphertext, InputContext, InputKey, PublicKeys};
 use veilpay_protocol::{
-    Address, B256, Computation, Digest, Handle, Input, Network,
+    Address, B256, Computation, Digest, Handle, Network,
     Operation::{self, Add, Mul, Sub},
-    Program, Vote,
-    abi::Executor,
+    Vote,
+    abi::Executor::{self, TableRan},
     checkpoint::Tree,
+    table::{
+        FOOTER, RanTable, Table,
+        code::{self, Step, Value},
+    },
 };
 
 const MEASURED_ROUND: usize = 2;
 const LIMBS: u8 = 4;
-const CIPHERTEXT_BYTES: usize = 64 * LIMBS as usize;
-/// Two transactions of 50.
-const WORKERS_PER_FIRM_AND_BLOCK: usize = 100;
+const WORKERS_PER_TABLE: usize = 50;
+const WORKERS_PER_FIRM_AND_BLOCK: usize = 2 * WORKERS_PER_TABLE;
 const RATES: [u16; 5] = [10_000, 1800, 520, 765, 400];
 
-/// Places among a payment's 27 results.
-const PARTS: Range<usize> = 2..7;
-const NET: usize = 11;
-const SUMS: Range<usize> = 12..20;
-const TOTALS: Range<usize> = 20..27;
-/// Round 0 hires, and has these results. Only a firm's first worker has the second.
-const SALARY: usize = 0;
-const ZERO: usize = 1;
-
-/// A result within a firm.
-#[derive(Clone, Copy)]
-struct Place {
-    round: usize,
-    worker: usize,
-    step: usize,
-}
+/// Among a payment's 27 steps.
+const PARTS: Range<u8> = 2..7;
+const NET: u8 = 11;
+const SUMS: Range<u8> = 12..20;
+const TOTALS: Range<u8> = 20..27;
+/// Round 0 hires, and has these steps. The second is the footer's.
+const SALARY: u8 = 0;
+const ZERO: u8 = 1;
 
 /// What is added to one block of the ledger.
+#[derive(Default)]
 pub struct Load {
     pub logs: Vec<Log>,
     pub operations: usize,
@@ -67,13 +63,20 @@ pub struct Payroll {
     key: InputKey,
     /// By block, the firms that pay in it and which of their workers.
     blocks: Vec<Vec<(usize, Range<usize>)>>,
-    values: Table<Ciphertext>,
-    /// By firm.
-    handles: Vec<Table<Handle>>,
+    /// By round, and then by firm and first worker.
+    tables: Vec<BTreeMap<(usize, usize), Table>>,
+    /// By step, what later rounds use. Hiring and paying keep different steps.
+    kept: HashMap<u8, Ciphertext>,
 }
 
-/// By round, worker and step.
-type Table<T> = Vec<Vec<Vec<T>>>;
+/// One table, with what an operator must make of it.
+struct Batch {
+    event: TableRan,
+    table: Table,
+    votes: Vec<Vote>,
+    /// By step, the values of its first row and of its footer.
+    values: HashMap<u8, Ciphertext>,
+}
 
 /// One payday's blocks.
 pub struct Round {
@@ -91,168 +94,166 @@ impl Payroll {
             executor: network.contracts.executor,
             key: InputKey::new(&PublicKeys::from_bytes(keys)?).with_seed(network.contracts.input_seed().0),
             blocks: draw_firms(blocks, payments, &mut ChaCha8Rng::seed_from_u64(seed)),
-            values: Vec::new(),
-            handles: Vec::new(),
+            tables: Vec::new(),
+            kept: HashMap::new(),
         })
     }
 
     /// The first round hires everyone, and each later one is a payday. `keep` turns a block's load into what is kept.
     pub fn next_round<T: Send>(&mut self, keep: impl Fn(Load) -> T + Sync) -> Vec<T> {
-        let sizes: BTreeMap<_, _> =
-            self.blocks.iter().flatten().map(|(firm, workers)| (*firm, workers.end)).collect();
-        let mut handles = std::mem::take(&mut self.handles);
-        handles.resize(sizes.len(), Vec::new());
-        let programs: Vec<_> = handles
-            .par_iter_mut()
-            .enumerate()
-            .map(|(firm, it)| self.programs(firm, sizes[&firm], it))
-            .collect();
-        self.handles = handles;
-        let round = self.values.len();
-        if round < MEASURED_ROUND {
-            let workers = 0..sizes.values().copied().max().unwrap_or(0);
-            let recipes = workers.map(|it| recipe(round, it, || unreachable!("this round has no inputs")));
-            self.values.push(self.evaluate(recipes, <[_]>::to_vec));
+        let mut by_firm = BTreeMap::<usize, Vec<Range<usize>>>::new();
+        for (firm, workers) in self.blocks.iter().flatten() {
+            by_firm.entry(*firm).or_default().extend(tables_of(workers));
         }
-
+        let batches: BTreeMap<_, _> =
+            by_firm.into_par_iter().flat_map_iter(|(firm, tables)| self.run(firm, &tables)).collect();
         let load = |firms: &Vec<(usize, Range<usize>)>| {
-            let (mut logs, mut manifest, mut listed) = (Vec::new(), Vec::new(), HashSet::new());
-            let mut payments = Vec::new();
-            for (firm, worker) in firms.iter().flat_map(|(firm, all)| all.clone().map(|it| (*firm, it))) {
-                let (program, digests) = &programs[firm][worker];
-                let results = program.computations.iter().zip(digests);
-                manifest.extend(
-                    results
-                        .map(|(it, &digest)| Vote { handle: it.result, digest })
-                        .filter(|it| listed.insert(it.handle)),
-                );
-                logs.extend(self.logs(program));
-                let statement = || PARTS.chain(SUMS).map(|step| program.computations[step].result).collect();
-                payments.extend(program.awaited.first().map(|&net| Payment { net, statement: statement() }));
+            let (mut load, mut manifest) = (Load::default(), Vec::new());
+            for (firm, workers) in firms {
+                for Batch { event, table, votes, .. } in
+                    tables_of(workers).map(|it| &batches[&(*firm, it.start)])
+                {
+                    load.logs.push(Log { address: self.executor, data: event.encode_log_data() });
+                    load.payments.extend((0..table.header().rows).filter_map(|row| payment(table, row)));
+                    manifest.extend(votes);
+                }
             }
-            keep(Load { logs, operations: manifest.len(), root: Tree::new(&manifest).root(), payments })
+            keep(Load { operations: manifest.len(), root: Tree::new(&manifest).root(), ..load })
         };
-        self.blocks.par_iter().map(load).collect()
+        let loads = self.blocks.par_iter().map(load).collect();
+        let is_kept = |step: &u8| if self.tables.is_empty() { *step <= ZERO } else { SUMS.contains(step) };
+        let values = batches.values().take(1).flat_map(|first| first.values.clone());
+        self.kept.extend(values.filter(|(step, _)| is_kept(step)));
+        self.tables.push(batches.into_iter().map(|(name, batch)| (name, batch.table)).collect());
+        loads
+    }
+
+    /// A firm's tables of the next round, each of which adds to the totals of the one before.
+    fn run(&self, firm: usize, tables: &[Range<usize>]) -> Vec<((usize, usize), Batch)> {
+        let inputs: Vec<_> = tables.par_iter().map(|workers| self.inputs(firm, workers)).collect();
+        let mut batches = Vec::<(_, Batch)>::new();
+        for (workers, inputs) in tables.iter().zip(inputs) {
+            let before = batches.last().map(|(_, batch)| batch);
+            let call = Executor::Table { inputs: inputs.into(), ..self.call(firm, workers, before) };
+            let event = Table::event_of(self.chain_id, self.executor, address(firm), call);
+            batches.push((
+                (firm, workers.start),
+                self.evaluate(event.expect("no sum is near its bound"), before),
+            ));
+        }
+        batches
+    }
+
+    fn inputs(&self, firm: usize, workers: &Range<usize>) -> Vec<u8> {
+        if self.tables.len() < MEASURED_ROUND {
+            return Vec::new();
+        }
+        let (chain_id, executor, app) = (self.chain_id, self.executor.into(), address(firm).into());
+        let rng = &mut ChaCha8Rng::seed_from_u64(workers.start as u64);
+        let amounts: Vec<_> = workers.clone().map(|_| (rng.gen_range(0..900_000), LIMBS)).collect();
+        let context = InputContext { chain_id, executor, app, sender: Address::ZERO.into() };
+        self.key.encrypt_batch(&amounts, &context, rng).expect("the amounts fit")
+    }
+
+    fn call(&self, firm: usize, workers: &Range<usize>, before: Option<&Batch>) -> Executor::Table {
+        let (round, accounts) = (self.tables.len(), workers.clone().map(address).collect());
+        if round == 0 {
+            let steps = [1 << 24, 0].map(|value| Step::Compute(Operation::Constant(value)));
+            return Executor::Table {
+                code: code::encode(&steps).into(),
+                rowSteps: 1,
+                accounts,
+                ..Default::default()
+            };
+        }
+        let at = |table: &Table, row, step| table.handle(row, step).expect("that table has the step").0;
+        let [hired, last] = [0, round - 1].map(|round| &self.tables[round][&(firm, workers.start)]);
+        let zero = at(hired, FOOTER, ZERO);
+        let totals = TOTALS.map(|step| before.map_or(zero, |before| at(&before.table, FOOTER, step)));
+        let cells = |row| {
+            let sums = SUMS.map(move |step| if round == 1 { zero } else { at(last, row, step) });
+            [at(hired, row, SALARY)].into_iter().chain(sums)
+        };
+        let mask =
+            |steps: &mut dyn Iterator<Item = u8>| steps.fold(U256::ZERO, |mask, it| mask | U256::ONE << it);
+        Executor::Table {
+            code: code::encode(&recipe(round)).into(),
+            rowSteps: SUMS.end,
+            shared: [zero].into_iter().chain(totals).flatten().collect(),
+            cells: (0..workers.len() as u8).flat_map(cells).flatten().collect(),
+            accounts,
+            kept: mask(&mut SUMS.chain(TOTALS)),
+            marked: U256::ONE << NET,
+            rowGrants: mask(&mut PARTS.chain(NET..SUMS.end)),
+            ..Default::default()
+        }
     }
 
     /// With the cipher's plain operations, one at a time, and so by another way than an operator's.
-    fn evaluate<T>(
-        &self,
-        recipes: impl Iterator<Item = Vec<Operation<Place>>>,
-        keep: impl Fn(&[Ciphertext]) -> T,
-    ) -> Vec<T> {
-        let mut before = Vec::new();
-        let evaluate = |(worker, recipe): (usize, Vec<Operation<Place>>)| {
-            let mut own = Vec::new();
-            for operation in recipe {
-                let value_at = |at: Place| match self.values.get(at.round) {
-                    Some(round) => &round[at.worker][at.step],
-                    None if at.worker == worker => &own[at.step],
-                    None => &before[at.step],
-                };
-                let value = match operation.map(value_at) {
-                    Operation::Input(input) => Ciphertext::from_bytes(&input.bytes[..CIPHERTEXT_BYTES])
-                        .expect("an input begins with its ciphertext"),
-                    Operation::Constant(value) => Ciphertext::constant(value),
-                    Add(a, b) => a.add(b),
-                    Sub(a, b) => a.sub(b),
-                    Mul(a, factor) => a.mul(factor),
-                    Operation::Neg(a) => a.neg(),
-                    Operation::Fold(a) => a.fold(),
-                };
-                own.push(value);
-            }
-            before = own;
-            keep(&before)
-        };
-        recipes.enumerate().map(evaluate).collect()
-    }
-
-    fn input(&self, app: Address, worker: usize) -> Input {
-        let (rng, context) = (&mut ChaCha8Rng::seed_from_u64(worker as u64), self.context(app, worker));
-        let bytes =
-            self.key.encrypt(rng.gen_range(0..900_000), LIMBS, &context, rng).expect("the amount fits");
-        Input { app, sender: context.sender.into(), limbs: LIMBS, bytes: bytes.into() }
-    }
-
-    fn context(&self, app: Address, worker: usize) -> InputContext {
-        InputContext {
-            chain_id: self.chain_id,
-            executor: self.executor.into(),
-            app: app.into(),
-            sender: address(worker).into(),
+    fn evaluate(&self, event: TableRan, before: Option<&Batch>) -> Batch {
+        let RanTable { grants, program } = RanTable::from_abi(&event).expect("the recipe is well formed");
+        let (mut own, mut votes) = (HashMap::<Handle, Ciphertext>::new(), Vec::new());
+        for Computation { result, operation } in program.computations {
+            let earlier = |step| {
+                before.filter(|_| TOTALS.contains(&step)).map_or(&self.kept, |it| &it.values).get(&step)
+            };
+            let value_of = |handle: Handle| {
+                own.get(&handle).or_else(|| earlier(handle.step()?)).expect("it came before")
+            };
+            let value = match operation.map(value_of) {
+                Operation::BatchedInput(_, bytes) => {
+                    Ciphertext::from_bytes(&bytes).expect("it was just made")
+                }
+                Operation::Verdict(_) => Ciphertext::constant(0),
+                Operation::Constant(value) => Ciphertext::constant(value),
+                Add(a, b) => a.add(b),
+                Sub(a, b) => a.sub(b),
+                Mul(a, factor) => a.mul(factor),
+                Operation::Input(_) | Operation::Neg(_) | Operation::Fold(_) => {
+                    unreachable!("no recipe has this")
+                }
+            };
+            let mut bytes = value.to_bytes();
+            bytes.resize(veilpay_cipher::LIMB_BYTES * usize::from(result.limbs()), 0);
+            votes.push(Vote { handle: result, digest: Digest::of(&bytes) });
+            own.insert(result, value);
         }
-    }
-
-    /// A firm's next round, with each result's digest. Its handles are added to those of the rounds before.
-    fn programs(
-        &self,
-        firm: usize,
-        workers: usize,
-        handles: &mut Table<Handle>,
-    ) -> Vec<(Program, Vec<Digest>)> {
-        let (app, round) = (address(firm), handles.len());
-        let recipes: Vec<_> =
-            (0..workers).into_par_iter().map(|it| recipe(round, it, || self.input(app, it))).collect();
-        let digests_of = |values: &[Ciphertext]| values.iter().map(|it| Digest::of(&it.to_bytes())).collect();
-        let digests = self.evaluate(recipes.iter().cloned(), digests_of);
-        handles.push(vec![Vec::new(); workers]);
-        let program = |(worker, recipe): (usize, Vec<Operation<Place>>)| {
-            let mut computations = Vec::new();
-            for operation in recipe {
-                let operation = operation.map(|at| handles[at.round][at.worker][at.step]);
-                let result =
-                    operation.handle(self.chain_id, self.executor, app).expect("no sum is near its bound");
-                handles[round][worker].push(result);
-                computations.push(Computation { result, operation });
-            }
-            let awaited = Vec::from_iter(computations.get(NET).map(|net| net.result));
-            Program { app, sponsor: app, computations, awaited, ..Program::default() }
-        };
-        recipes.into_iter().enumerate().map(program).zip(digests).collect()
-    }
-
-    /// The program's event, and that of the grant of its payslip.
-    fn logs(&self, program: &Program) -> impl Iterator<Item = Log> {
-        let grant = program.awaited.first().map(|net| Executor::GrantedForever {
-            reader: Address::from_word(net.0),
-            app: program.app,
-            grantor: Executor::Grantor { account: program.sponsor, hasQuota: true },
-            handles: PARTS.chain(NET..SUMS.end).map(|step| program.computations[step].result.0).collect(),
-        });
-        let events = [program.to_abi().encode_log_data()].into_iter();
-        events.chain(grant.map(|it| it.encode_log_data())).map(|data| Log { address: self.executor, data })
+        let table = grants.table.clone();
+        let named = [0, FOOTER].into_iter().flat_map(|row| table.handles(row, U256::MAX));
+        let values = named.filter_map(|handle| handle.step().zip(own.remove(&handle))).collect();
+        Batch { event, table, votes, values }
     }
 }
 
-/// The operations of `contracts/src/apps/payroll/Recipe.sol`.
-fn recipe(round: usize, worker: usize, input: impl FnOnce() -> Input) -> Vec<Operation<Place>> {
-    let constant = Operation::Constant(((round + 1) << 24 | worker) as u64);
-    let mut steps = vec![if round < MEASURED_ROUND { constant } else { Operation::Input(input().into()) }];
-    if round == 0 {
-        steps.extend((worker == 0).then_some(Operation::Constant(0)));
-        return steps;
-    }
-    let (zero, bonus) = (Place { round: 0, worker: 0, step: ZERO }, Place { round, worker, step: 0 });
+fn payment(table: &Table, row: u8) -> Option<Payment> {
+    let statement = PARTS.chain(SUMS).filter_map(|step| table.handle(row, step)).collect();
+    Some(Payment { net: table.handle(row, NET)?, statement })
+}
+
+fn tables_of(workers: &Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    workers.clone().step_by(WORKERS_PER_TABLE).map(|first| first..workers.end.min(first + WORKERS_PER_TABLE))
+}
+
+/// The operations of a regular payment. Its cells are the salary and the sums, and it shares zero and the totals.
+fn recipe(round: usize) -> Vec<Step> {
+    let constant = Step::Compute(Operation::Constant((round as u64 + 1) << 24));
+    let mut steps = vec![if round < MEASURED_ROUND { constant } else { Step::Input(LIMBS) }];
+    let (zero, bonus) = (Value::Shared(0), Value::Step(0));
     let mut emit = |operation| {
-        steps.push(operation);
-        Place { step: steps.len() - 1, ..bonus }
+        steps.push(Step::Compute(operation));
+        Value::Step(steps.len() as u8 - 1)
     };
-    let salary = Place { round: 0, worker, step: SALARY };
-    let pay = emit(Add(salary, bonus));
+    let pay = emit(Add(Value::Column(0), bonus));
     let [gross, federal, state, social, retirement] = RATES.map(|rate| emit(Mul(pay, rate)));
     let tax = [state, social].into_iter().fold(federal, |tax, part| emit(Add(tax, part)));
     let earned = [tax, retirement].into_iter().fold(gross, |rest, part| emit(Sub(rest, part)));
     let net = emit(Sub(earned, zero));
-    for (step, amount) in SUMS.zip([net, gross, federal, state, social, retirement, net, bonus]) {
-        // From zero, the balance would have the handle of the net pay to date.
-        let first = if step == SUMS.start { salary } else { zero };
-        emit(Add(if round == 1 { first } else { Place { round: round - 1, worker, step } }, amount));
+    for (column, amount) in (1..).zip([net, gross, federal, state, social, retirement, net, bonus]) {
+        emit(Add(Value::Column(column), amount));
     }
-    for (step, amount) in TOTALS.zip([gross, federal, state, social, retirement, earned, gross]) {
-        let before = if worker == 0 { zero } else { Place { round, worker: worker - 1, step } };
-        emit(if step + 1 == TOTALS.end { Sub(before, amount) } else { Add(before, amount) });
-    }
+    let totals = (1..).zip([gross, federal, state, social, retirement, earned]);
+    steps.extend(totals.map(|(index, amount)| Step::Total(Value::Shared(index), amount)));
+    steps.push(Step::Drain(Value::Shared(TOTALS.len() as u8), gross));
     steps
 }
 

@@ -169,7 +169,7 @@ impl Scenario {
     }
 
     /// Whether enough nodes of a role work at the end of the drain. A slow or late node works,
-    /// and so does a ledger with a stale replica.
+    /// and so do a spare and a ledger with a stale replica.
     pub fn has_quorum_at_end(&self, role: Role) -> bool {
         let end_s = self.last_due_s() + self.drain_s;
         let lasts = |fault: &Fault| {
@@ -178,7 +178,9 @@ impl Scenario {
                 && fault.until_s().is_none_or(|s| s >= end_s)
         };
         let works = |&node: &usize| !self.faults.iter().any(|fault| fault.hits(role, node) && lasts(fault));
-        (0..node_count(role)).filter(works).count() >= nodes_needed(role)
+        let spares =
+            if role == Role::Operator && self.has_quorum_at_end(Role::Key) { self.spares } else { 0 };
+        (0..node_count(role)).filter(works).count() + spares >= nodes_needed(role)
     }
 
     /// Whether every handle can be accepted in the end, which takes no key node and no gateway.

@@ -3,8 +3,9 @@
 use std::collections::{HashMap, HashSet};
 
 use veilpay_protocol::{
-    Address, Event, Grantor, Handle, PermanentGrant, RequestId, Requested, SignedRequest,
+    Address, B256, Event, Grantor, Handle, PermanentGrant, Read, RequestId, Requested, SignedRequest,
 };
+use veilpay_reads::Question;
 
 const REVOCABLE_GRANTOR: Grantor = Grantor { account: Address::repeat_byte(9), has_quota: true };
 
@@ -27,14 +28,19 @@ impl AccessList {
         self.permanent.insert((grant.reader, grant.handles.clone()), grant.grantor);
     }
 
-    pub fn may_read(&self, SignedRequest { request, .. }: &SignedRequest) -> Option<Access> {
-        let grants = &request.grants;
+    pub fn answer(&self, Question { read, .. }: &Question) -> Option<Access> {
+        let handles = |list: &Vec<B256>| Vec::from_iter(list.iter().copied().map(Handle));
+        let grants = read.grants.iter().map(handles).collect();
+        self.may_read(read.reader, &Read { handles: handles(&read.handles), grants, ..Read::default() })
+    }
+
+    pub fn may_read(&self, reader: Address, Read { handles, grants, .. }: &Read) -> Option<Access> {
         let mut access = Access { is_permanent: true, grantors: Vec::new() };
-        for &handle in &request.handles {
-            let shown = grants.iter().chain([&request.handles]).filter(|list| list.contains(&handle));
+        for &handle in handles {
+            let shown = grants.iter().chain([handles]).filter(|list| list.contains(&handle));
             let mut lists = shown.cloned().chain([vec![handle]]);
-            let permanent = lists.find_map(|list| self.permanent.get(&(request.reader, list)).copied());
-            let revocable = self.revocable.contains(&(request.reader, handle)).then_some(REVOCABLE_GRANTOR);
+            let permanent = lists.find_map(|list| self.permanent.get(&(reader, list)).copied());
+            let revocable = self.revocable.contains(&(reader, handle)).then_some(REVOCABLE_GRANTOR);
             access.is_permanent &= permanent.is_some();
             access.grantors.push(permanent.or(revocable)?);
         }
@@ -51,7 +57,7 @@ impl AccessList {
     ) -> Option<Event> {
         let request = &signed.request;
         let is_open = timestamp <= request.expiry && !self.requested_at.contains_key(&id);
-        let Access { grantors, .. } = self.may_read(signed).filter(|_| is_open)?;
+        let Access { grantors, .. } = self.may_read(request.reader, &request.read()).filter(|_| is_open)?;
         self.requested_at.insert(id, number);
         let (reader, public_key, handles) = (request.reader, request.public_key, request.handles.clone());
         Some(Event::Requested(Requested {

@@ -1,140 +1,161 @@
 //! Asks key nodes for all that it hears of: before finality, on abandoned forks, and with no right at all.
 //!
-//! It never backs off. In the storm it also names false blocks, forges, cancels, stops reading, overdraws its credit,
-//! and comes back on the stream of another class or as a stranger.
-
-use std::collections::{BTreeMap, BTreeSet};
+//! It tells operators that it waits for all of that too. In the storm it also names false blocks, forges, brings the
+//! liars' votes, and accuses honest operators.
 
 use rand::{Rng, seq::SliceRandom};
-use veilpay_keynode::Caller;
-use veilpay_protocol::stream::{Delivery, Refused, Shares, Want, WantShares};
-use veilpay_protocol::{B256, RequestId, SignedRequest};
+use veilpay_protocol::shares::{
+    Acceptance, Accusation, AskShares, MAX_BATCH_LIMBS, ShareAsk, Values, Warrant,
+};
+use veilpay_protocol::stream::WantResults;
+use veilpay_protocol::{B256, Digest, Handle, RequestId, Seat, Vote};
 
 use crate::{
     counts::Counted,
-    state::{
-        GATEWAYS,
-        bad_gateway::{BadGateway, Stream, Way},
-    },
+    state::{GATEWAYS, bad_gateway::Stream, operator::FORGERY},
     world::World,
 };
 
 /// It has a seat of its own, after the honest gateways.
-const SEAT: Caller = Caller::Gateway(GATEWAYS);
+const SEAT: Seat = Seat::Gateway(GATEWAYS);
 /// A refusal changes only with the chain, and checking the same signatures at every tick would be most of a run's time.
 const LONGEST_PAUSE_MS: u64 = 4000;
 
 impl World {
-    pub fn overhear(&mut self, signed: SignedRequest, is_genuine: bool) {
-        let id = signed.request.id(&self.network);
-        self.bad_gateway.ids.insert(signed.request.public_key, id);
-        self.bad_gateway.signed.insert(id, (signed, is_genuine));
+    pub fn overhear(&mut self, warrant: Warrant, is_genuine: bool) -> RequestId {
+        let id = self.id_of(&warrant);
+        self.bad_gateway.heard.insert(id, (warrant, is_genuine));
+        id
+    }
+
+    pub fn id_of(&self, warrant: &Warrant) -> RequestId {
+        match warrant {
+            Warrant::Permit { permit, read } => read.id(permit.permit.id(&self.network)),
+            Warrant::Ledger(request) => request.id(&self.network),
+        }
+    }
+
+    pub fn demand_everything(&mut self, operator: usize) {
+        let open = self.bad_gateway.streams.remove(&operator);
+        let Some(mut stream) = open.or_else(|| self.open_bad_stream(operator)) else { return };
+        while let Some(signed) = stream.end.recv(&mut self.wire) {
+            for (at, vote) in signed.votes.iter().enumerate() {
+                let votes = self.bad_gateway.votes.entry((vote.handle, vote.digest)).or_default();
+                votes.entry(operator).or_insert_with(|| signed.proof(at));
+            }
+        }
+        let untold = self.bad_gateway.heard.iter().filter(|(id, _)| stream.told.insert(**id));
+        let add = Vec::from_iter(untold.map(|(_, (warrant, _))| warrant.handles().to_vec()));
+        if !add.is_empty() {
+            stream.end.send(&mut self.wire, WantResults { add, cancel: Vec::new() });
+        }
+        let is_in_use = !self.bad_gateway.has_given_up && self.bad_gateway.classes.contains(&stream.class);
+        if is_in_use && !self.strikes(0.01) && !stream.end.has_ended(&mut self.wire) {
+            self.bad_gateway.streams.insert(operator, stream);
+        }
+    }
+
+    fn open_bad_stream(&mut self, operator: usize) -> Option<Stream> {
+        let seat = Some(SEAT).filter(|_| !self.strikes(0.3));
+        let class =
+            *self.bad_gateway.classes.choose(&mut self.rng).filter(|_| !self.bad_gateway.has_given_up)?;
+        Some(Stream { end: self.subscribe(operator, seat, class)?, class, told: Default::default() })
     }
 
     pub fn ask_for_everything(&mut self, index: usize) {
-        let blocks = self.ledger.chain.iter();
-        let placed = blocks.flat_map(|block| block.requests().map(|request| (request.id, block.number)));
-        self.bad_gateway.placed.extend(placed);
-        for way in [Way::OnLedger, Way::Direct] {
-            let open = self.bad_gateway.streams[index].remove(&way);
-            let Some(mut stream) = open.or_else(|| self.open_bad_stream(index)) else { continue };
-            if !self.strikes(0.3) {
-                self.take_pushes(index, way, &mut stream);
+        let class = self.bad_gateway.classes.choose(&mut self.rng).copied();
+        let Some(class) = class.filter(|_| !self.bad_gateway.has_given_up) else { return };
+        let unanswered =
+            self.bad_gateway.heard.keys().filter(|&&id| !self.bad_gateway.answered.contains(&(index, id)));
+        let mut ids = Vec::from_iter(unanswered.copied());
+        ids.shuffle(&mut self.rng);
+        let head = self.ledger.tips().head.number;
+        let block =
+            if self.strikes(0.2) { self.rng.gen_range(0..head + 10) } else { self.ledger.finalized as u64 };
+        let (mut call, mut asked, mut limbs) = (AskShares::new(class, block, []), Vec::new(), 0);
+        for id in ids {
+            let next_ms = self.bad_gateway.next_ms.entry((index, id)).or_default();
+            if *next_ms > self.now_ms || limbs >= MAX_BATCH_LIMBS {
+                continue;
             }
-            if stream.end.has_room() {
-                let message = self.next_wants(index, way, &mut stream);
-                if message != WantShares::default() {
-                    stream.end.send(&mut self.wire, message);
+            *next_ms = self.now_ms + self.rng.gen_range(0..LONGEST_PAUSE_MS);
+            let warrant = self.bad_warrant(id);
+            let (handles, lies) = (warrant.handles().to_vec(), self.strikes(0.3));
+            let Some(values) = self.bad_values(&handles, lies) else { continue };
+            if lies {
+                call.accusations.extend(self.false_accusation(handles, &values));
+            } else {
+                self.count_temptation(index, &warrant);
+            }
+            self.counts.add(if lies { Counted::ForgedValuesBrought } else { Counted::ValuesBrought }, 1);
+            let ask = ShareAsk { warrant, values };
+            limbs += ask.cost();
+            call.asks.push(ask.into());
+            asked.push(id);
+        }
+        if asked.is_empty() {
+            return;
+        }
+        self.ask_key_node(index, call, move |world, shares| {
+            for (id, answer) in asked.into_iter().zip(shares.unwrap_or_default().answers) {
+                let is_new = answer.is_ok() && world.bad_gateway.answered.insert((index, id));
+                world.counts.add(Counted::Answers, is_new.into());
+            }
+        });
+    }
+
+    /// A copy without its lists, or with another signature, must not spoil the original.
+    fn bad_warrant(&mut self, id: RequestId) -> Warrant {
+        let mut warrant = self.bad_gateway.heard[&id].0.clone();
+        let (drops_lists, swaps) = (self.strikes(0.05), self.strikes(0.05));
+        match &mut warrant {
+            Warrant::Permit { read, .. } if drops_lists => read.grants.clear(),
+            Warrant::Permit { permit, .. } if swaps => {
+                permit.signature = self.readers.people[0].sign(B256::ZERO)
+            }
+            Warrant::Ledger(request) if swaps => request.public_key = B256::repeat_byte(0xBA),
+            _ => {}
+        }
+        warrant
+    }
+
+    /// Any evidence that it can get. For a forgery that is the true paths, or the liars' votes many times over.
+    fn bad_values(&mut self, handles: &[Handle], lies: bool) -> Option<Values> {
+        let operator = self.rng.gen_range(0..self.operators.len());
+        let bytes = |&handle| if lies { Some(FORGERY) } else { self.stored(operator, handle) };
+        let mut values = Values::listed(handles.iter().map(bytes).collect::<Option<_>>()?);
+        match self.rng.gen_range(0..if self.is_stormy() { 4 } else { 2 }) {
+            0 | 1 => {
+                let proved = handles.iter().map(|&handle| self.proved_value(operator, handle, lies));
+                if let Some(proved) = proved.collect() {
+                    return Some(Values::proved(proved));
                 }
             }
-            // What it spoiled in the storm, it has only itself to blame for.
-            let is_spent = self.strikes(0.03) || stream.is_from_storm != self.is_stormy();
-            if !is_spent && !stream.end.has_ended(&mut self.wire) {
-                self.bad_gateway.streams[index].insert(way, stream);
-            }
+            2 => return Some(values),
+            _ => {}
         }
+        let votes = self.bad_gateway.votes_for(Vote::on_list(handles, &values.digests()));
+        let repeated = votes.into_iter().cycle().take(self.network.operators.threshold);
+        values.evidence = Acceptance::Votes(repeated.collect());
+        Some(values)
     }
 
-    fn open_bad_stream(&mut self, index: usize) -> Option<Stream> {
-        let caller = if self.strikes(0.3) { Caller::Other } else { SEAT };
-        let class = *self.bad_gateway.classes.choose(&mut self.rng)?;
-        let end = self.subscribe(index, caller, class)?;
-        Some(Stream { end, credit: 0, next_ms: BTreeMap::new(), is_from_storm: self.is_stormy() })
-    }
-
-    fn take_pushes(&mut self, index: usize, way: Way, stream: &mut Stream) {
-        while let Some(Shares { credit, answers, refused }) = stream.end.recv(&mut self.wire) {
-            stream.credit += credit as i64;
-            for (id, _) in answers {
-                stream.next_ms.remove(&id);
-                self.counts.add(Counted::Answers, self.bad_gateway.answered.insert((index, id, way)).into());
-            }
-            for (id, refused) in refused {
-                self.counts.add(Counted::Shed, u64::from(refused == Refused::Shed));
-                let pause_ms =
-                    if refused == Refused::Shed { 0 } else { self.rng.gen_range(0..LONGEST_PAUSE_MS) };
-                stream.next_ms.insert(id, self.now_ms + pause_ms);
-            }
-        }
-    }
-
-    fn next_wants(&mut self, index: usize, way: Way, stream: &mut Stream) -> WantShares {
-        let mut message = WantShares::default();
-        let BadGateway { signed, placed, answered, has_given_up, .. } = &self.bad_gateway;
-        if *has_given_up {
-            message.cancel = std::mem::take(&mut stream.next_ms).into_keys().collect();
-            return message;
-        }
-        // A request that is held for the direct way must not open the other.
-        let mut ids: BTreeSet<_> = signed.keys().copied().collect();
-        ids.extend(placed.keys().filter(|_| way == Way::OnLedger));
-        ids.retain(|&id| !answered.contains(&(index, id, way)));
-        let mut ids = Vec::from_iter(ids);
-        ids.shuffle(&mut self.rng);
-        for id in ids {
-            if way == Way::Direct {
-                self.count_temptation(index, id);
-            }
-            let is_due = stream.next_ms.get(&id).is_none_or(|&next_ms| next_ms <= self.now_ms);
-            if self.strikes(0.02) {
-                message.cancel.push(id);
-                stream.next_ms.remove(&id);
-            } else if (is_due || self.strikes(0.02)) && (stream.credit > 0 || self.strikes(0.001)) {
-                let want = self.want(id, way);
-                stream.credit -= want.credit() as i64;
-                stream.next_ms.insert(id, u64::MAX);
-                message.add.push(want);
-            }
-        }
-        message
-    }
-
-    fn want(&mut self, id: RequestId, way: Way) -> Want {
-        let head = self.ledger.tips().head.number;
-        let placed = self.bad_gateway.placed.get(&id).copied().filter(|_| way == Way::OnLedger);
-        let true_block = placed.unwrap_or(self.ledger.finalized as u64);
-        let block = if self.strikes(0.2) { self.rng.gen_range(0..head + 10) } else { true_block };
-        if way == Way::OnLedger {
-            return Want::OnLedger { id, block };
-        }
-        // A copy without its lists, or with another signature, is forged, and must not spoil the original.
-        let mut signed = self.bad_gateway.signed[&id].0.clone();
-        if self.strikes(0.05) {
-            signed.request.grants.clear();
-        } else if self.strikes(0.05) {
-            signed.signature = self.readers.people[0].sign(B256::ZERO).into();
-        }
-        let (operator, lies) = (self.rng.gen_range(0..self.operators.len()), self.strikes(0.5));
-        let brought = signed.request.handles.iter().take(self.rng.gen_range(0..3));
-        let values = brought.map_while(|&handle| self.proved_value(operator, handle, lies)).collect();
-        Want::Direct { signed: signed.into(), block, delivery: Delivery { values, omits_ciphertexts: false } }
+    /// That a right vote is wrong, since the forgery is the accepted value.
+    fn false_accusation(&self, handles: Vec<Handle>, forged: &Values) -> Option<Accusation> {
+        let right = |&handle| {
+            self.ledger.truth.contains_key(&handle).then(|| Digest::of(&self.ledger.ciphertext(handle)))
+        };
+        let vote = Vote::on_list(&handles, &handles.iter().map(right).collect::<Option<Vec<_>>>()?);
+        let proof = self.bad_gateway.votes_for(vote).pop()?;
+        Some(Accusation { handles, values: forged.clone(), voted: vote.digest, proof })
     }
 
     /// Notes what a key node would have leaked just now, had it bent the rule.
-    fn count_temptation(&mut self, index: usize, id: RequestId) {
-        let (ledger, (signed, _)) = (&self.ledger, &self.bad_gateway.signed[&id]);
-        let at = |hash| ledger.access_at(hash).may_read(signed).map(|access| access.is_permanent);
-        let own = ledger.chain[self.key_nodes[index].machine.finalized() as usize].hash;
+    fn count_temptation(&mut self, index: usize, warrant: &Warrant) {
+        let (ledger, Warrant::Permit { permit, read }) = (&self.ledger, warrant) else { return };
+        let at =
+            |hash| ledger.access_at(hash).may_read(permit.permit.account, read).map(|it| it.is_permanent);
+        let own = ledger.chain[self.key_nodes[index].judge.finalized() as usize].hash;
         let temptation = match (at(own), at(ledger.tips().finalized.hash), at(ledger.tips().head.hash)) {
             (Some(false), None, _) => Counted::RefusedAsRevokedSince,
             (Some(false), ..) => Counted::RefusedAsRevocable,

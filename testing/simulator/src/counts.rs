@@ -24,6 +24,7 @@ pub enum Counted {
     ExtraAdds,
     BestEffortAdopted,
     Promoted,
+    Tables,
     Answers,
     Lists,
     ValuesBrought,
@@ -32,7 +33,7 @@ pub enum Counted {
     StaleCalls,
     Freezes,
     BrokenStreams,
-    Shed,
+
     RateLimited,
     PayslipsSealed,
     ServedDirectly,

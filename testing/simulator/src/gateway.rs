@@ -1,9 +1,10 @@
 //! A gateway's shell around the real pool.
 
 use rand::Rng;
-use veilpay_gateway::pool::{Action, Batch, Call, Cursor, Fetch, Lane, Screening, Verdict, Verdicts};
-use veilpay_keynode::Caller;
-use veilpay_protocol::gateway::DecryptCall;
+use veilpay_gateway::pool::{
+    Action, Batch, Call, Cursor, Fetch, Screening, SharesCall, Verdict, Verdicts, Wanted,
+};
+use veilpay_protocol::{BlockId, Class};
 
 use crate::{
     counts::Counted,
@@ -11,6 +12,7 @@ use crate::{
     state::{
         Node,
         gateway::{OpenCall, SimGateway},
+        operator::FORGERY,
         session::Line,
     },
     stream::End,
@@ -53,16 +55,17 @@ impl World {
                 None => self.gateways[index].connections.push(end),
             }
         }
+        self.gateways[index].pool.pass_time(self.now_ms / 1000);
         self.gateways[index].pool.poll(self.now_ms);
-        for lane in Lane::ALL {
-            (0..self.key_nodes.len()).for_each(|key_node| self.follow_key_node(index, key_node, lane));
+        for class in Class::ALL {
+            (0..self.operators.len()).for_each(|operator| self.follow_operator(index, operator, class));
         }
         self.carry_out(index);
         self.update_callers(index);
     }
 
     /// `None` if the gateway is away, or still catching up.
-    pub fn call_gateway(&mut self, index: usize, call: DecryptCall) -> Option<End<DecryptCall, Line>> {
+    pub fn call_gateway(&mut self, index: usize, call: Call) -> Option<End<Call, Line>> {
         if self.is_away(Node::Gateway(index)) || !self.gateways[index].is_ready {
             return None;
         }
@@ -72,14 +75,11 @@ impl World {
         Some(near)
     }
 
-    fn open(&mut self, index: usize, call: DecryptCall, end: End<Line, DecryptCall>) {
+    fn open(&mut self, index: usize, call: Call, end: End<Line, Call>) {
         self.carry_out(index);
-        let call = Call::new(&self.network, call).expect("readers' requests are well formed");
+
         let SimGateway { pool, callers, .. } = &mut self.gateways[index];
-        if let Err(problem) = pool.precheck(&call, self.now_ms) {
-            return end.send(&mut self.wire, Err(problem));
-        }
-        let calls = callers.entry(call.id).or_default();
+        let calls = callers.entry(call.key).or_default();
         calls.push(OpenCall { end, cursor: Cursor::default(), has_news: !calls.is_empty() });
         pool.open(call, [127, 0, 0, 1].into(), self.now_ms);
     }
@@ -97,6 +97,7 @@ impl World {
                 }
                 Action::Screen(screening) => self.screen(index, screening),
                 Action::Fetch(fetch) => self.fetch_values(index, fetch),
+                Action::Ask(call) => self.ask(index, call),
                 Action::Submit(batch) => self.submit(index, batch),
             }
         }
@@ -109,11 +110,12 @@ impl World {
             calls.retain_mut(|OpenCall { end, cursor, has_news }| {
                 if end.has_room()
                     && std::mem::take(has_news)
-                    && let Some(update) = pool.next_update(id, cursor)
+                    && let Some(update) =
+                        pool.progress(id).and_then(|progress| progress.next_update(0, cursor))
                 {
                     end.send(wire, Ok(update));
                 }
-                !cursor.is_complete() && !end.has_ended(wire)
+                !cursor.is_served() && !end.has_ended(wire)
             });
             if calls.is_empty() {
                 pool.close(id);
@@ -122,60 +124,62 @@ impl World {
         });
     }
 
-    fn follow_key_node(&mut self, index: usize, key_node: usize, lane: Lane) {
-        let SimGateway { pool, key_nodes, .. } = &mut self.gateways[index];
-        let Some(end) = &mut key_nodes[lane][key_node] else {
-            if let Some(end) = self.subscribe(key_node, Caller::Gateway(index), lane.class()) {
-                self.gateways[index].key_nodes[lane][key_node] = Some(end);
-                self.gateways[index].pool.on_stream(key_node, lane, true);
+    fn ask(&mut self, index: usize, call: SharesCall) {
+        let restarts = self.gateways[index].view.restarts;
+        self.ask_key_node(call.key_node, call.call.clone(), move |world, shares| {
+            if world.gateways[index].view.restarts == restarts {
+                world.gateways[index].pool.on_shares(call, shares, world.now_ms);
             }
-            return;
-        };
-        while let Some(push) = end.recv(&mut self.wire) {
-            pool.on_push(key_node, lane, push, self.now_ms);
-        }
-        while end.has_room()
-            && let Some(message) = pool.next_message(key_node, lane)
-        {
-            end.send(&mut self.wire, message);
-        }
-        if end.has_ended(&mut self.wire) {
-            key_nodes[lane][key_node] = None;
-            pool.on_stream(key_node, lane, false);
-        }
+        });
     }
 
-    /// At the head of whichever backend takes the call.
+    /// At the final block and then at the head, each of whichever backend takes the call.
     fn screen(&mut self, index: usize, screening: Screening) {
-        let head = self.ledger_calls().tips().head;
-        let list = self.ledger.access_at(head.hash);
-        let verdicts = screening.requests.iter().map(|(id, signed, _)| {
-            let unknown = Verdict { requested_at: list.requested_at.get(id).copied(), ..Verdict::default() };
-            list.may_read(signed).map_or(unknown.clone(), |access| Verdict {
+        let (node, earlier) =
+            (Node::Gateway(index), self.verdicts(&screening, self.ledger_calls().tips().finalized));
+        self.reply_from_ledger(node, screening, Some(earlier), move |world, mut screening, earlier| {
+            let pool = &mut world.gateways[index].pool;
+            match earlier {
+                None => return pool.on_screened(screening, None, world.now_ms),
+                Some(earlier) if screening.has_direct_reads() => {
+                    pool.on_screened_earlier(&mut screening, earlier, world.now_ms)
+                }
+                Some(_) => {}
+            }
+            let verdicts = world.verdicts(&screening, world.ledger_calls().tips().head);
+            world.reply_from_ledger(node, screening, Some(verdicts), move |world, screening, verdicts| {
+                world.gateways[index].pool.on_screened(screening, verdicts, world.now_ms)
+            });
+        });
+    }
+
+    fn verdicts(&self, screening: &Screening, block: BlockId) -> Verdicts {
+        let list = self.ledger.access_at(block.hash);
+        let verdicts = screening.questions().map(|question| {
+            let requested_at = question.request.and_then(|id| list.requested_at.get(&id).copied());
+            let unknown = Verdict { requested_at, ..Verdict::default() };
+            list.answer(&question).map_or(unknown.clone(), |access| Verdict {
                 is_allowed: true,
                 is_permanent: access.is_permanent,
                 grantors: access.grantors,
                 ..unknown
             })
         });
-        let verdicts = Verdicts { block: head.number, verdicts: verdicts.collect() };
-        self.reply_from_ledger(
-            Node::Gateway(index),
-            screening,
-            Some(verdicts),
-            move |world, screening, verdicts| {
-                world.gateways[index].pool.on_screened(screening, verdicts, world.now_ms)
-            },
-        );
+        Verdicts { block: block.number, verdicts: verdicts.collect() }
     }
 
     fn fetch_values(&mut self, index: usize, fetch: Fetch) {
         self.wire.traffic += 1;
-        let values = self.answers_now(fetch.operator).map(|lies| {
-            fetch.handles.iter().map(|&handle| self.proved_value(fetch.operator, handle, lies)).collect()
+        let reply = self.answers_now(fetch.operator).map(|lies| {
+            let bytes = |handle| if lies { Some(FORGERY) } else { self.stored(fetch.operator, handle) };
+            fetch.handles.iter().map(|&it| (self.proved_value(fetch.operator, it, lies), bytes(it))).unzip()
         });
-        self.reply(Node::Gateway(index), fetch, values, move |world, mut fetch, values| {
-            fetch.set_reply(values.unwrap_or_default());
+        self.reply(Node::Gateway(index), fetch, reply, move |world, mut fetch, reply| {
+            let (values, ciphertexts) = reply.unwrap_or_default();
+            match fetch.wanted {
+                Wanted::Paths => fetch.set_values(values),
+                Wanted::Ciphertexts => fetch.set_ciphertexts(ciphertexts),
+            }
             let (mut roots, pool) = (world.recorded_roots(), &mut world.gateways[index].pool);
             let unknown = pool.unknown_roots(&fetch);
             roots.retain(|batch, _| unknown.contains(batch));

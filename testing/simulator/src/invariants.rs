@@ -3,21 +3,20 @@
 use std::collections::BTreeSet;
 
 use rand::Rng;
+use veilpay_keynode::Job;
 use veilpay_protocol::{
-    B256, BatchId, BlockId, Digest, Handle, RequestId, Signature, SignedRequest, Tier, Via,
+    B256, BatchId, BlockId, Digest, Handle, RequestId, Signature, Tier,
     abi::Checkpoints::SignedCheckpoint,
     checkpoint::{Endorsement, Tree},
-    wire::{Answer, HandleState},
+    shares::Warrant,
+    wire::HandleState,
 };
 use veilpay_scheduler::Stage;
 
 use crate::{
     counts::Counted,
-    state::{
-        bad_gateway::Way,
-        key_node::Ways,
-        operator::{Conduct, SimOperator},
-    },
+    readers::LASTING,
+    state::operator::{Conduct, SimOperator},
     world::World,
 };
 
@@ -72,44 +71,27 @@ impl World {
         self.check_root(batch, root);
     }
 
-    /// Every answer that leaves a key node comes through here, with the ways by which its stream has asked for it.
-    pub fn check_answer(&self, id: RequestId, answer: &Answer, asked: Ways) {
-        let block = self.ledger.final_blocks().get(answer.block as usize);
-        let is_on_ledger = block.is_some_and(|block| block.requests().any(|request| request.id == id));
-        match asked {
-            Ways { on_ledger: true, direct } if is_on_ledger || !direct => self.check_release(id, answer),
-            Ways { direct: true, .. } => self.check_direct_release(id, answer),
-            _ => panic!("a request was answered that was forged, or not asked for"),
+    /// Every share that leaves a key node comes through here. It is judged from the events of the final blocks, and not
+    /// from the access list that key nodes ask.
+    pub fn check_answer(&self, Job { id, ask }: &Job, finalized: u64, came_ms: u64) {
+        assert_eq!(*id, self.id_of(&ask.warrant), "a share is bound to another read");
+        let blocks = self.ledger.final_blocks().get(..=finalized as usize);
+        let blocks = blocks.expect("an answer names a block that is not final");
+        if let Warrant::Permit { permit, read } = &ask.warrant {
+            let signer = permit.signature.signer(permit.permit.id(&self.network));
+            assert_eq!(signer, Some(permit.permit.account), "a forged permit was answered");
+            assert!(came_ms / 1000 < permit.permit.expires_at, "an expired permit was answered");
+            for handle in &read.handles {
+                let mut grants = blocks.iter().flat_map(|block| block.permanent_grants());
+                let is_granted =
+                    grants.any(|it| it.reader == permit.permit.account && it.handles.contains(handle));
+                assert!(is_granted, "{handle} was released with no permanent grant by block {finalized}");
+            }
+        } else {
+            assert!(self.ledger.has_taken(*id, finalized), "a request was answered that is not final");
         }
-    }
-
-    fn check_release(&self, id: RequestId, answer: &Answer) {
-        let block = self.ledger.final_blocks().get(answer.block as usize);
-        let request = block.and_then(|block| block.requests().find(|request| request.id == id));
-        let request = request.expect("a request was answered that is not final in the block that was named");
-        self.check_ciphertexts(&request.handles, answer);
-    }
-
-    /// From the events of the final blocks, and not from the access list that key nodes ask.
-    fn check_direct_release(&self, id: RequestId, answer: &Answer) {
-        let request = &self.bad_gateway.signed[&id].0.request;
-        assert_eq!(request.via, Via::Any, "a request for the ledger was answered directly");
-        let blocks = self.ledger.final_blocks().get(..=answer.block as usize);
-        let blocks = blocks.expect("a direct answer names a block that is not final");
-        for handle in &request.handles {
-            let mut grants = blocks.iter().flat_map(|block| block.permanent_grants());
-            let is_granted =
-                grants.any(|grant| grant.reader == request.reader && grant.handles.contains(handle));
-            assert!(is_granted, "{handle} was released with no permanent grant by block {}", answer.block);
-        }
-        assert!(blocks[blocks.len() - 1].timestamp <= request.expiry, "an expired request was answered");
-        self.check_ciphertexts(&request.handles, answer);
-    }
-
-    fn check_ciphertexts(&self, handles: &[Handle], answer: &Answer) {
-        let right: Vec<_> =
-            handles.iter().map(|&handle| Digest::of(&self.ledger.ciphertext(handle))).collect();
-        assert_eq!(answer.digests(), right, "a wrong ciphertext was accepted");
+        let right = ask.warrant.handles().iter().map(|&handle| self.ledger.ciphertext(handle));
+        assert!(right.eq(ask.values.ciphertexts.iter().cloned()), "a wrong ciphertext was accepted");
     }
 
     pub fn check_blame(&mut self, operator: usize) {
@@ -142,29 +124,31 @@ impl World {
             }
         }
         let mut requests = chain.iter().flat_map(|block| block.requests());
-        let unanswered =
-            requests.find(|request| !self.bad_gateway.has_every_answer(request.id, Way::OnLedger));
-        unanswered.map(|request| format!("request {} is unanswered", request.id)).or_else(|| self.unserved())
-    }
-
-    /// A signed request that the ledger allows, and that still lacks an answer.
-    fn unserved(&self) -> Option<String> {
+        let is_unanswered = |id: RequestId| {
+            (0..self.key_nodes.len()).any(|at| !self.bad_gateway.answered.contains(&(at, id)))
+        };
+        if let Some(request) = requests.find(|request| is_unanswered(request.id)) {
+            return Some(format!("request {} is unanswered", request.id));
+        }
         let list = self.ledger.access_at(self.ledger.tips().head.hash);
-        let access =
-            |signed: &SignedRequest| list.may_read(signed).filter(|_| signed.request.expiry == u64::MAX);
         for read in &self.readers.reads {
-            let is_owed = access(&read.signed).is_some() || list.requested_at.contains_key(&read.id);
+            let is_owed = self.is_owed(&read.signed.warrant()) || list.requested_at.contains_key(&read.id);
             if is_owed && read.have.len() < self.network.key_nodes.threshold {
-                return Some(format!("no gateway has served request {}", read.id));
+                return Some(format!("no gateway has served read {}", read.id));
             }
         }
-        let owed = self.bad_gateway.signed.iter().filter(|(_, (signed, is_genuine))| {
-            *is_genuine
-                && signed.request.via == Via::Any
-                && access(signed).is_some_and(|access| access.is_permanent)
-        });
-        let is_unanswered = |id: &&RequestId| !self.bad_gateway.has_every_answer(**id, Way::Direct);
-        owed.map(|(id, _)| id).find(is_unanswered).map(|id| format!("request {id} has no direct answer"))
+        let mut direct =
+            self.bad_gateway.heard.iter().filter(|(_, it)| matches!(it, (Warrant::Permit { .. }, true)));
+        let owed = direct.find(|(id, (warrant, _))| is_unanswered(**id) && self.is_owed(warrant));
+        owed.map(|(id, _)| format!("read {id} has no direct answer"))
+    }
+
+    fn is_owed(&self, warrant: &Warrant) -> bool {
+        let expiry = match warrant {
+            Warrant::Permit { permit, .. } => permit.permit.expires_at,
+            Warrant::Ledger(request) => request.expiry,
+        };
+        expiry == LASTING && self.is_allowed(warrant)
     }
 
     /// Every operator holds every finalized handle, and nothing else.

@@ -1,28 +1,36 @@
 //! A key node's shell.
 
-use std::collections::{BTreeMap, HashMap};
+use std::{cell::Cell, collections::BTreeMap, rc::Rc};
 
 use bytes::Bytes;
 use rand::Rng;
-use veilpay_chain::Want::Final;
-use veilpay_keynode::{Action, Caller, KeyNode};
+use veilpay_keynode::{CheckedBatch, Findings, LookUp};
 use veilpay_protocol::{
-    B256, BatchId, Class, Digest, Handle, Signature,
+    B256, BatchId, Class, Digest, Handle,
     checkpoint::{InclusionProof, ProvedValue},
-    stream::{Shares, Want, WantShares},
-    wire::Answer,
+    shares::{AskShares, FINALITY_WAIT_MS, Shares},
 };
 
 use crate::{
     counts::Counted,
-    state::{
-        Node,
-        key_node::{SimKeyNode, Subscriber},
-        operator::FORGERY,
-    },
-    stream::End,
+    state::{Node, key_node::SimKeyNode, operator::FORGERY},
     world::World,
 };
+
+/// After so long, a caller takes a call for lost.
+const ASK_TIMEOUT_MS: u64 = 6000;
+const FINALITY_STEP_MS: u64 = 100;
+
+/// A call that a key node has received.
+#[derive(Clone)]
+struct Received {
+    call: Rc<AskShares>,
+    came_ms: u64,
+    /// Only its first use reaches the caller.
+    reply: Reply,
+}
+
+type Reply = Rc<dyn Fn(&mut World, Option<Shares>)>;
 
 impl World {
     pub fn key_node_tick(&mut self, index: usize) {
@@ -43,152 +51,100 @@ impl World {
         if self.now_ms >= self.key_nodes[index].frozen_until_ms {
             self.poll_ledger(node);
         }
-        for action in self.key_nodes[index].machine.poll(self.now_ms) {
-            self.perform(index, action);
-        }
-        for mut subscriber in std::mem::take(&mut self.key_nodes[index].subscribers) {
-            if self.serve(index, &mut subscriber).is_none() || subscriber.end.has_ended(&mut self.wire) {
-                self.key_nodes[index].machine.unsubscribe(subscriber.id);
-            } else {
-                self.key_nodes[index].subscribers.push(subscriber);
-            }
-        }
-        for class in Class::ALL {
-            (0..self.operators.len()).for_each(|operator| self.follow_operator(index, operator, class));
+        (0..self.operators.len()).for_each(|operator| self.follow_lists(index, operator));
+        for evidence in self.key_nodes[index].tally.take_evidence() {
+            self.check_blame(evidence.operator);
         }
     }
 
     pub fn crash_key_node(&mut self, index: usize) {
         self.counts.add(Counted::Crashes, 1);
-        let (key_node, finalized) = (&mut self.key_nodes[index], self.ledger.tips().finalized);
-        let timestamp = self.ledger.chain[self.ledger.finalized].timestamp;
-        key_node.view.restart(finalized);
-        key_node.machine = KeyNode::new(&self.network, index, key_node.bounds, finalized, timestamp);
-        key_node.subscribers.clear();
-        key_node.operators.iter_mut().flatten().for_each(|link| *link = None);
+        let before = &mut self.key_nodes[index];
+        let SimKeyNode { checker, judge, tally, operators, .. } =
+            SimKeyNode::start(&self.network, &self.ledger, before.bounds);
+        (before.checker, before.judge, before.tally, before.operators) = (checker, judge, tally, operators);
+        before.view.restart(self.ledger.tips().finalized);
     }
 
-    /// Opens a stream to a key node, unless it is away.
-    pub fn subscribe(
+    /// `end` is called once, with `None` if the call has failed. Probes are no traffic, since no read causes them.
+    pub fn ask_key_node(
         &mut self,
         index: usize,
-        caller: Caller,
-        class: Class,
-    ) -> Option<End<WantShares, Shares>> {
-        if self.is_away(Node::Key(index)) {
-            return None;
-        }
-        let ((near, end), key_node) = (self.wire.connect(), &mut self.key_nodes[index]);
-        let (id, asked) = (key_node.machine.subscribe(caller, class), HashMap::new());
-        key_node.subscribers.push(Subscriber { window: None, credit: 0, id, caller, end, asked });
-        Some(near)
+        call: AskShares,
+        end: impl FnOnce(&mut Self, Option<Shares>) + 'static,
+    ) {
+        self.wire.traffic += u64::from(!call.asks.is_empty());
+        let end = Cell::new(Some(end));
+        let reply = Rc::new(move |world: &mut Self, shares| _ = end.take().map(|end| end(world, shares)));
+        let (node, call, fail) = (Node::Key(index), Rc::new(call), reply.clone());
+        let is_refused = self.is_away(node) && self.rng.gen_bool(0.5);
+        self.after(if is_refused { 100 } else { ASK_TIMEOUT_MS }, move |world| fail(world, None));
+        self.send(node, move |world| world.judge(index, Received { call, came_ms: world.now_ms, reply }));
     }
 
-    /// `None` if the stream must be closed.
-    fn serve(&mut self, index: usize, subscriber: &mut Subscriber) -> Option<()> {
-        let Subscriber { window, credit, id, caller, end, asked } = subscriber;
-        while let Some(WantShares { cancel, add }) = end.recv(&mut self.wire) {
-            let SimKeyNode { machine, checker, .. } = &mut self.key_nodes[index];
-            cancel.into_iter().for_each(|request| machine.cancel(*id, request));
-            for want in add {
-                match &want {
-                    Want::OnLedger { id, .. } => asked.entry(*id).or_default().on_ledger = true,
-                    Want::Shared { .. } => unreachable!("nothing is public in a simulation"),
-                    Want::Direct { signed, delivery, .. } => {
-                        for value in &delivery.values {
-                            let is_forged = value.ciphertext == FORGERY;
-                            self.counts.add(
-                                if is_forged { Counted::ForgedValuesBrought } else { Counted::ValuesBrought },
-                                1,
-                            );
-                        }
-                        if let Some(id) = self.bad_gateway.id_if_genuine(signed) {
-                            asked.entry(id).or_default().direct = true;
-                        }
-                    }
+    fn judge(&mut self, index: usize, received: Received) {
+        let (node, call) = (Node::Key(index), &received.call);
+        if self.is_away(node) || self.key_nodes[index].withholds && !call.asks.is_empty() {
+            return;
+        }
+        let SimKeyNode { checker, judge, tally, .. } = &mut self.key_nodes[index];
+        if judge.finalized() < call.block && self.now_ms < received.came_ms + FINALITY_WAIT_MS {
+            return self.for_process(node, FINALITY_STEP_MS, move |world| world.judge(index, received));
+        }
+        assert!(call.fits(), "a batch is too large");
+        let mut batch = checker.check(&self.network, call.block, &call.asks, &call.accusations);
+        let Some(look_up) = judge.examine(&mut batch, tally, self.now_ms / 1000) else {
+            return self.release(index, &batch, received);
+        };
+        let findings = self.findings(&look_up);
+        self.reply_from_ledger(
+            node,
+            (batch, look_up),
+            Some(findings),
+            move |world, (mut batch, look_up), findings| {
+                if let Some(findings) = findings {
+                    world.key_nodes[index].judge.conclude(
+                        &mut batch,
+                        &look_up,
+                        findings,
+                        world.now_ms / 1000,
+                    );
                 }
-                let had_credit = std::mem::replace(credit, *credit - want.credit() as i64) > 0;
-                assert_eq!(
-                    machine.add(*id, checker.check(want)).is_ok(),
-                    had_credit,
-                    "credit was miscounted"
-                );
-                let is_honest = matches!(*caller, Caller::Gateway(seat) if seat < self.gateways.len());
-                assert!(had_credit || !is_honest, "an honest gateway went beyond its credit");
-                had_credit.then_some(())?;
-            }
-        }
-        while end.has_room()
-            && let Some(mut push) = self.key_nodes[index].machine.next_push(*id, self.now_ms)
-        {
-            for (request, answer) in &push.answers {
-                self.check_answer(*request, answer, asked.get(request).copied().unwrap_or_default());
-            }
-            if self.key_nodes[index].withholds {
-                push.answers.clear();
-            }
-            *credit += push.credit as i64;
-            assert!(*credit <= *window.get_or_insert(*credit), "a stream got more credit than its window");
-            end.send(&mut self.wire, push);
-        }
-        Some(())
+                world.release(index, &batch, received.clone());
+            },
+        );
     }
 
-    fn perform(&mut self, index: usize, action: Action) {
-        let node = Node::Key(index);
-        match action {
-            Action::AskProofs { operator, class, handles } => {
-                self.wire.traffic += 1;
-                let proofs = self.lies_now(operator).map(|lies| {
-                    handles.into_iter().filter_map(|handle| self.proof(operator, handle, lies)).collect()
-                });
-                let roots = self.recorded_roots();
-                self.reply(node, roots, proofs, move |world, roots, proofs: Option<Vec<_>>| {
-                    let proofs = proofs.unwrap_or_default();
-                    world.key_nodes[index].machine.on_proofs(operator, class, &proofs, &roots, world.now_ms)
-                });
+    /// From the node's own final block, or from the newest.
+    fn findings(&mut self, look_up: &LookUp) -> Findings {
+        self.check_final(look_up.block);
+        let block = if self.rng.gen_bool(0.5) { look_up.block } else { self.ledger.tips().finalized };
+        let (mut roots, list) = (self.recorded_roots(), self.ledger.access_at(block.hash));
+        roots.retain(|batch, _| look_up.batches.contains(batch));
+        let mut findings = Findings { block: block.number, roots, ..Findings::default() };
+        for question in &look_up.reads {
+            if let Some(id) = question.request {
+                findings.taken.push(self.ledger.has_taken(id, block.number).then_some(false));
+            } else {
+                findings
+                    .grantors
+                    .push(list.answer(question).filter(|it| it.is_permanent).map(|it| it.grantors));
             }
-            Action::AskRoots(query) => {
-                let mut roots = self.recorded_roots();
-                roots.retain(|batch, _| query.batches.contains(batch));
-                self.reply_from_ledger(node, query, Some(roots), move |world, query, roots| {
-                    world.key_nodes[index].machine.on_roots(&query, &roots.unwrap_or_default())
-                });
-            }
-            Action::Load(load) => {
-                let block = self.ledger_calls().download(Final(load.block));
-                self.reply_from_ledger(node, load, block, move |world, load, block| {
-                    world.key_nodes[index].machine.on_loaded(load, block.as_deref().map(|block| (block, 0)))
-                });
-            }
-            Action::Seal(job) => {
-                self.counts.add(Counted::PayslipsSealed, u64::from(job.ticket.class == Class::Awaited));
-                let answer = Answer {
-                    omitted: Vec::new(),
-                    path: Default::default(),
-                    epoch: self.network.key_nodes.epoch,
-                    block: job.block,
-                    ciphertexts: job.ciphertexts,
-                    sealed: Bytes::new(),
-                    signature: Signature([0; 65].into()),
-                };
-                let delay_ms = self.rng.gen_range(0..500);
-                self.for_process(node, delay_ms, move |world| {
-                    world.key_nodes[index].machine.on_sealed(job.ticket, answer)
-                });
-            }
-            Action::CheckAccess(check) => {
-                self.check_final(check.block);
-                let list = self.ledger.access_at(check.block.hash);
-                let permanent =
-                    |signed| list.may_read(signed).filter(|it| it.is_permanent).map(|it| it.grantors);
-                let verdicts: Vec<_> = check.requests().map(permanent).collect();
-                self.reply_from_ledger(node, check, Some(verdicts), move |world, check, verdicts| {
-                    world.key_nodes[index].machine.on_access(&check, verdicts)
-                });
-            }
-            Action::Keep(evidence) => self.check_blame(evidence.operator),
         }
+        findings
+    }
+
+    fn release(&mut self, index: usize, batch: &CheckedBatch, Received { call, came_ms, reply }: Received) {
+        let (key_node, verdicts) = (&mut self.key_nodes[index], batch.verdicts());
+        batch.evidence().for_each(|evidence| key_node.tally.on_accusation(evidence));
+        let (finalized, released) =
+            (key_node.judge.finalized().max(batch.judged_at()), verdicts.iter().flatten().count() as u64);
+        key_node.released += released;
+        self.counts.add(Counted::PayslipsSealed, if call.class == Class::Awaited { released } else { 0 });
+        verdicts.iter().flatten().for_each(|job| self.check_answer(job, finalized, came_ms));
+        let answers = verdicts.into_iter().map(|verdict| verdict.map(|_| Bytes::new())).collect();
+        let shares = Shares { epoch: self.network.key_nodes.epoch, finalized, answers, ..Shares::default() };
+        self.send(Node::Key(index), move |world| reply(world, Some(shares)));
     }
 
     pub fn recorded_roots(&self) -> BTreeMap<BatchId, B256> {

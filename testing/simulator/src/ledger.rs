@@ -10,7 +10,7 @@ use alloy_primitives::keccak256;
 use bytes::Bytes;
 use veilpay_chain::Tips;
 use veilpay_protocol::{
-    Address, B256, BatchId, Block, Digest, Event, Handle, RequestId, SignedRequest, Vote,
+    Address, B256, BatchId, Block, Digest, Event, Handle, RequestId, SignedRequest, Vote, table::RanTable,
 };
 use veilpay_scheduler::plain;
 
@@ -86,6 +86,13 @@ impl Ledger {
         &self.access[&hash]
     }
 
+    pub fn has_taken(&self, id: RequestId, by_block: u64) -> bool {
+        self.chain[..=by_block as usize]
+            .iter()
+            .flat_map(|block| block.requests())
+            .any(|request| request.id == id)
+    }
+
     pub fn final_blocks(&self) -> &[Arc<Block>] {
         &self.chain[..=self.finalized]
     }
@@ -114,14 +121,16 @@ impl Ledger {
             };
             let mut minted = HashSet::new();
             let succeeds = events.iter().all(|event| match event {
-                Event::Program(program) => program.computations.iter().all(|it| {
-                    let allowed = it
-                        .operation
-                        .operands()
-                        .all(|operand| exist.contains(&operand) || minted.contains(&operand));
-                    minted.insert(it.result);
-                    allowed
-                }),
+                Event::Program(program) | Event::Table(RanTable { program, .. }) => {
+                    program.computations.iter().all(|it| {
+                        let allowed = it
+                            .operation
+                            .operands()
+                            .all(|operand| exist.contains(&operand) || minted.contains(&operand));
+                        minted.insert(it.result);
+                        allowed
+                    })
+                }
                 Event::Requested(request) => request.handles.iter().all(|handle| exist.contains(handle)),
                 Event::GrantedForever(grant) => {
                     grant.handles.iter().all(|handle| exist.contains(handle) || minted.contains(handle))

@@ -24,18 +24,22 @@ mod lull;
 mod operator;
 mod quotas;
 mod readers;
+mod roll_call;
 mod session;
 mod state;
 mod straggler;
 mod stream;
 mod succession;
+mod tables;
 mod view;
 mod votes;
 mod world;
 
 pub use counts::{Counted, Counts};
+pub use roll_call::run_roll_call;
 pub use straggler::{
     Mishap, served_payslips_ahead_of_a_new_one, wait_of_a_new_payslip_ms, work_ahead_of_a_straggler,
 };
 pub use succession::run_with_changes;
+pub use tables::run_with_tables;
 pub use world::run;

@@ -1,7 +1,8 @@
 //! Random graphs and requests.
 
 use rand::{Rng, seq::SliceRandom};
-use veilpay_protocol::{Address, B256, Computation, Event, Handle, Operation, Program, Requested};
+use veilpay_protocol::shares::Warrant;
+use veilpay_protocol::{Address, B256, Computation, Event, Handle, Operation, Program, Request, Requested};
 use veilpay_scheduler::plain;
 
 use crate::{ledger::Transaction, world::World};
@@ -9,7 +10,13 @@ use crate::{ledger::Transaction, world::World};
 impl World {
     pub fn offer_load(&mut self) {
         for _ in 0..self.rng.gen_range(0..4) {
-            let mut events = if self.rng.gen_bool(0.1) { self.lone_mark() } else { self.random_graph() };
+            let mut events = if self.ledger.quotas.has_two_executors && self.rng.gen_bool(0.5) {
+                self.random_table()
+            } else if self.rng.gen_bool(0.1) {
+                self.lone_mark()
+            } else {
+                self.random_graph()
+            };
             events.extend(self.maybe_pay_out(&events));
             self.ledger.mempool.push(Transaction::Emit(events));
         }
@@ -17,7 +24,8 @@ impl World {
         for _ in 0..self.rng.gen_range(0..4) {
             let handles: Vec<_> = (0..self.rng.gen_range(1..4)).filter_map(|_| self.some_handle()).collect();
             if !handles.is_empty() {
-                self.ledger.mempool.push(request(self.rng.r#gen(), handles));
+                let transaction = self.request(handles);
+                self.ledger.mempool.push(transaction);
             }
         }
     }
@@ -52,7 +60,7 @@ impl World {
             last = Some(result);
         }
         if let Some(end) = last.filter(|_| is_chain) {
-            let transaction = request(self.rng.r#gen(), vec![end]);
+            let transaction = self.request(vec![end]);
             self.after(0, move |world| world.ledger.mempool.push(transaction));
         }
         let size = self.rng.gen_range(1..=computations.len());
@@ -75,18 +83,24 @@ impl World {
         let from = if self.rng.gen_bool(0.5) { handles.len().saturating_sub(10) } else { 0 };
         handles[from..].choose(&mut self.rng).copied()
     }
-}
 
-pub fn request(id: [u8; 32], handles: Vec<Handle>) -> Transaction {
-    let (reader, public_key) = (Address::ZERO, B256::ZERO);
-    let grantors = vec![Default::default(); handles.len()];
-    Transaction::Emit(vec![Event::Requested(Requested {
-        id: id.into(),
-        reader,
-        public_key,
-        is_public: false,
-        fold: Default::default(),
-        handles,
-        grantors,
-    })])
+    /// A request that no reader waits for.
+    pub fn request(&mut self, handles: Vec<Handle>) -> Transaction {
+        let request = Request::new(Address::ZERO, handles.clone(), B256::new(self.rng.r#gen()), u64::MAX);
+        let (id, Request { reader, public_key, fold, .. }) = (request.id(&self.network), &request);
+        let grantors = vec![Default::default(); handles.len()];
+        let requested = Requested {
+            id,
+            reader: *reader,
+            public_key: *public_key,
+            is_public: false,
+            fold: *fold,
+            handles,
+            grantors,
+        };
+        if request.read().check_sizes().is_ok() {
+            self.overhear(Warrant::Ledger(request), true);
+        }
+        Transaction::Emit(vec![Event::Requested(requested)])
+    }
 }

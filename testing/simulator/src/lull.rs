@@ -1,19 +1,15 @@
 //! The end of a run, which shows that waiting costs only memory, and that the memory comes back.
 
 use veilpay_protocol::gateway::Stage;
-use veilpay_protocol::{
-    Address, B256, Computation, Event, Grantor, Operation, PermanentGrant, Program, Request,
-};
+use veilpay_protocol::{Address, Computation, Event, Grantor, Operation, PermanentGrant, Program, Read};
 use veilpay_scheduler::plain;
 
-use crate::{ledger::Transaction, state::gateway::SimGateway, world::World};
+use crate::{ledger::Transaction, readers::LASTING, state::gateway::SimGateway, world::World};
 
 /// Longer than any node's longest pause between two tries.
 const SILENCE_MS: u64 = 20_000;
 /// For the last messages to arrive.
 const GRACE_MS: u64 = 3000;
-/// What the slowest budget gives back in that time. It pays 1,500 limbs a second, and a credit of 16 can cost 264.
-const LEAST_CREDIT_PER_GRACE: i64 = 256;
 /// A stale backend can refuse a reader many times in a row, and the reader backs off.
 const LONGEST_MS: u64 = 200_000;
 
@@ -51,14 +47,6 @@ impl World {
     pub fn check_nothing_is_held(&mut self, phase: &str) {
         self.settle(phase, 5 * GRACE_MS, Self::leftover);
         self.run_until(self.now_ms + GRACE_MS);
-        // A budget pays a large debt slowly, but it never pauses. A want that has not been judged holds credit too.
-        while let owed @ 1.. = self.credit_owed() {
-            self.run_until(self.now_ms + GRACE_MS);
-            assert!(
-                self.credit_owed() <= (owed - LEAST_CREDIT_PER_GRACE).max(0),
-                "after {phase}, key nodes keep {owed} of their streams' credit"
-            );
-        }
         self.check_nothing_is_wanted();
     }
 
@@ -77,10 +65,13 @@ impl World {
             });
             self.ledger.mempool.extend([Transaction::Emit(vec![Event::Program(program)]), grant]);
 
-            let request = Request::new(reader, vec![handle], B256::repeat_byte(value as u8), u64::MAX);
-            let signed = request.sign(&self.network, &self.readers.people[0]);
-            self.overhear(signed.clone(), true);
-            self.start_read(signed);
+            if has_quota.is_some() {
+                self.read_directly(vec![handle]);
+            } else {
+                let signed =
+                    self.signed_request(0, Read { handles: vec![handle], ..Read::default() }, LASTING);
+                self.start_read(signed);
+            }
         }
     }
 
@@ -92,29 +83,18 @@ impl World {
         Some(format!("a call is at {stage:?}"))
     }
 
-    /// What a gateway or a key node still holds.
+    /// Key nodes have nowhere to hold a request.
     fn leftover(&self) -> Option<String> {
         let is_open = |gateway: &SimGateway| gateway.pool.status(true, self.now_ms).open_requests > 0;
-        if let Some(index) = self.gateways.iter().position(is_open) {
-            return Some(format!("gateway {index} holds a request"));
-        }
-        self.key_nodes.iter().enumerate().find_map(|(index, key_node)| {
-            let stats = key_node.machine.stats();
-            (stats.waiting_requests + stats.waiting_handles > 0)
-                .then(|| format!("key node {index} holds {stats:?}"))
-        })
-    }
-
-    fn credit_owed(&self) -> i64 {
-        let streams = self.key_nodes.iter().flat_map(|key_node| &key_node.subscribers);
-        streams.map(|stream| stream.window.map_or(1, |window| window - stream.credit)).sum()
+        self.gateways.iter().position(is_open).map(|index| format!("gateway {index} holds a request"))
     }
 
     fn check_nothing_is_wanted(&mut self) {
+        let gateways = self.gateways.iter().filter(|it| it.view.away_until_ms <= self.now_ms).count();
         for (index, operator) in self.operators.iter_mut().enumerate() {
             assert_eq!(
                 operator.streams.len(),
-                3 * self.key_nodes.len(),
+                3 * gateways + self.key_nodes.len(),
                 "operator {index} keeps a dead stream"
             );
             assert!(

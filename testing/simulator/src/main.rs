@@ -16,11 +16,23 @@ struct Args {
     /// Change the committees during each storm
     #[arg(long)]
     changes: bool,
+    // Off by default, for the same reason. Turn on: after changing the scheduler or how tables decode.
+    /// Make half of the programs tables, of a second executor
+    #[arg(long, conflicts_with = "changes")]
+    tables: bool,
+    /// Play the key nodes' roll call and the spares instead
+    #[arg(long, conflicts_with = "changes")]
+    roll_call: bool,
 }
 
 fn main() -> ExitCode {
-    let Args { seed, count, changes } = Args::parse();
-    let play = if changes { veilpay_simulator::run_with_changes } else { veilpay_simulator::run };
+    let Args { seed, count, changes, tables, roll_call } = Args::parse();
+    let play = match (changes, tables) {
+        (true, _) => veilpay_simulator::run_with_changes,
+        (_, true) => veilpay_simulator::run_with_tables,
+        _ => veilpay_simulator::run,
+    };
+    let play = if roll_call { veilpay_simulator::run_roll_call } else { play };
     let run = |seed| {
         let named = std::thread::Builder::new().name(format!("seed {seed}"));
         named.spawn(move || play(seed)).ok()?.join().ok()

@@ -57,15 +57,16 @@ impl World {
         self.fetch_operands(index);
         self.read_history(index);
         self.check_knows_the_past(index);
-        self.serve_key_nodes(index);
+        self.serve_streams(index);
     }
 
     pub fn operator_follows(&mut self, index: usize, update: &ChainUpdate) {
         self.operators[index].engine.apply(update).unwrap();
         self.operators[index].recording.apply(update);
         if let ChainUpdate::Commit(block) = update {
+            let is_new = self.operators[index].process.is_ready();
             for subscriptions in self.operators[index].subscriptions.iter_mut() {
-                subscriptions.expect(&Listed::of(block));
+                subscriptions.expect(&Listed::of(block), is_new);
                 subscriptions.on_block(block.batch(Tier::Covered).map(|computation| computation.result));
             }
         }
@@ -120,7 +121,7 @@ impl World {
         .clone();
         operator.view.restart(disk.settled.unwrap_or(GENESIS));
         operator.process = Process::new(&self.network, index, disk.settled, Start::Unasked);
-        operator.subscriptions = PerClass::new(|class| Subscriptions::new(&self.network, class));
+        operator.subscriptions = PerClass::new(|class| Subscriptions::new(class, operator.slots));
         operator.streams.clear();
         (operator.engine, operator.recording) =
             boot(&self.network, index, operator.slots, operator.ageing_blocks, disk);
@@ -135,9 +136,8 @@ impl World {
         let may_compute = !self.are_workers_halted && process.catch_up.may_work(engine);
         while may_compute
             && self.operators[index].engine.running_jobs() < self.operators[index].slots as usize
-            && let Some(job) = self.operators[index].engine.next_job().unwrap()
+            && let Some(job) = plain::next_job(&mut self.operators[index].engine)
         {
-            let job = job.load(self.operators[index].engine.archive()).unwrap().unwrap();
             let (node, results, is_lost) = (Node::Operator(index), plain::work(&job), self.strikes(0.05));
             if is_lost {
                 let (late, delay_ms) = (results.clone(), self.rng.gen_range(0..10_000));
@@ -165,8 +165,9 @@ impl World {
         for subscriptions in subscriptions.iter_mut() {
             subscriptions.on_computed(&votes);
             subscriptions.on_block(promoted.iter().copied());
-            engine.demand(&subscriptions.take_demand());
-            engine.demand_for_stragglers(&subscriptions.take_stragglers_demand());
+            let demand = subscriptions.take_demand();
+            engine.demand(&demand.of_readers);
+            engine.demand_for_stragglers(&demand.of_stragglers);
         }
     }
 

@@ -1,9 +1,17 @@
 //! People who are granted handles and read them through the gateways, rightly or not.
 
 use rand::{Rng, seq::SliceRandom};
-use veilpay_protocol::{Address, Event, Grantor, Handle, Identity, PermanentGrant, Program, Request, Via};
+use veilpay_protocol::permit::Permit;
+use veilpay_protocol::{Address, B256, Event, Grantor, Handle, PermanentGrant, Program, Read, Request};
 
-use crate::{ledger::Transaction, state::readers::PEOPLE, world::World};
+use crate::{
+    ledger::Transaction,
+    state::{readers::PEOPLE, session::Signed},
+    world::World,
+};
+
+/// In seconds. No run lasts so long.
+pub const LASTING: u64 = 3000;
 
 impl World {
     /// Grants some of a transaction's results for ever, and often marks them, as a payment does.
@@ -81,21 +89,42 @@ impl World {
         let grants: Vec<_> =
             lists.into_iter().filter(|list| list.iter().any(|it| handles.contains(it))).take(8).collect();
         let expiry =
-            if self.rng.gen_bool(0.1) { self.now_ms / 1000 + self.rng.gen_range(0..8) } else { u64::MAX };
-        let via = if self.rng.gen_bool(0.1) { Via::Ledger } else { Via::Any };
-        let (reader, other) = (&self.readers.people[person], &self.readers.people[(person + 1) % PEOPLE]);
-        let mut sign = |name: &Identity, signer: &Identity| {
-            let public_key = self.rng.r#gen::<[u8; 32]>().into();
-            let request = Request::new(name.address(), handles.clone(), public_key, expiry);
-            Request { grants: grants.clone(), via, ..request }.sign(&self.network, signer)
-        };
-        let (signed, borrowed, forged) = (sign(reader, reader), sign(other, other), sign(reader, other));
-        self.overhear(signed.clone(), true);
-        match self.rng.gen_range(0..6) {
-            0 => self.overhear(borrowed, true),
-            1 => self.overhear(forged, false),
-            _ => {}
+            if self.rng.gen_bool(0.1) { self.now_ms / 1000 + self.rng.gen_range(0..8) } else { LASTING };
+        let is_lent = handles.iter().any(|handle| self.readers.loans[person].contains(handle));
+        let (read, other) = (Read { handles, grants, ..Read::default() }, (person + 1) % PEOPLE);
+        let direct = self.permit(person, person, read.clone(), expiry);
+        self.overhear(direct.warrant(), true);
+        if let which @ 0..2 = self.rng.gen_range(0..6) {
+            let borrowed_or_forged = self.permit([other, person][which], other, read.clone(), expiry);
+            self.overhear(borrowed_or_forged.warrant(), which == 0);
         }
+        let is_on_ledger = self.rng.gen_bool(if is_lent { 0.9 } else { 0.1 });
+        let signed = if is_on_ledger { self.signed_request(person, read, expiry) } else { direct };
         self.start_read(signed);
+    }
+
+    /// In the name of `person`, with a session key of its own.
+    pub fn permit(&mut self, person: usize, signer: usize, read: Read, expires_at: u64) -> Signed {
+        let (account, session_key) = (self.readers.people[person].address(), B256::new(self.rng.r#gen()));
+        let permit = Permit { account, session_key, app: Address::ZERO, expires_at, gateways: B256::ZERO };
+        Signed::Permit(permit.sign(&self.network, &self.readers.people[signer]), read)
+    }
+
+    pub fn signed_request(
+        &mut self,
+        person: usize,
+        Read { handles, grants, .. }: Read,
+        expiry: u64,
+    ) -> Signed {
+        let reader = &self.readers.people[person];
+        let request = Request::new(reader.address(), handles, B256::new(self.rng.r#gen()), expiry);
+        Signed::Request(Request { grants, ..request }.sign(&self.network, reader))
+    }
+
+    /// The first person begins to read under a permit.
+    pub fn read_directly(&mut self, handles: Vec<Handle>) -> Signed {
+        let signed = self.permit(0, 0, Read { handles, ..Read::default() }, LASTING);
+        self.start_read(signed.clone());
+        signed
     }
 }

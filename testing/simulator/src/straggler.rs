@@ -1,16 +1,16 @@
 //! Scripted rushes, in which a payslip needs the vote of an operator that has not computed it.
 
-use veilpay_protocol::stream::WantResults;
 use veilpay_protocol::{
-    Address, B256, Class, Computation, Event, Grantor, Handle, Identity, Operation, PermanentGrant, Program,
-    Request, SignedRequest,
+    Address, Class, Computation, Event, Grantor, Handle, Identity, Operation, PermanentGrant, Program,
 };
 use veilpay_scheduler::{Policy, plain};
 
 use crate::{
     ledger::Transaction,
-    load::request,
-    state::operator::{Conduct, SimOperator},
+    state::{
+        operator::{Conduct, SimOperator},
+        session::Signed,
+    },
     stream::STORM_MS,
     world::World,
 };
@@ -24,15 +24,15 @@ const STEP_MS: u64 = 10_000;
 /// Why the operator has not computed it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mishap {
-    /// It lost its disk after it had voted to the first key node.
+    /// It lost its disk after it had voted.
     Wiped,
-    /// The same, and the reader hangs up and asks again once it is back.
+    /// The same, and the reader asks again once it is back, of gateways that have restarted.
     WipedBetweenCalls,
-    /// It was paused, without losing its streams, while bad operators voted to the first key node alone.
+    /// It was paused, without losing its streams, while bad operators voted.
     Paused,
 }
 
-/// A payslip has its quorum at one key node, and another, which alone is no demand, must still get it from that operator.
+/// One key node has answered for a payslip, and the other that is needed was away while operators listed it.
 ///
 /// How many percent of its backlog that operator has computed when the reader is served. The seed decides the committee
 /// and the delays, and there is no storm.
@@ -50,13 +50,14 @@ pub fn work_ahead_of_a_straggler(seed: u64, mishap: Mishap) -> usize {
     let payslip = world.pay(Operation::Neg(base), BACKLOG / 10);
     world.bad_gateway.has_given_up = true;
     world.run_until(world.now_ms + STEP_MS);
-    assert_eq!(world.key_nodes[0].machine.stats().sealed, 1, "the first key node has no quorum");
+    assert_eq!(world.key_nodes[0].released.min(1), 1, "the first key node has no quorum");
 
     // The second key node is bad, and helps no further.
     world.key_nodes[1].view.away_until_ms = u64::MAX;
     world.silence_spare_operators();
     if mishap == Mishap::WipedBetweenCalls {
         world.readers.reads.clear();
+        (0..world.gateways.len()).for_each(|index| world.crash_gateway(index));
         world.run_until(world.now_ms + STEP_MS / 2);
     }
     if mishap != Mishap::Paused {
@@ -73,17 +74,16 @@ pub fn work_ahead_of_a_straggler(seed: u64, mishap: Mishap) -> usize {
 
 /// An operator that the quorum needs is wiped after a hundred payslips have been served, and then a new one is paid. How
 /// many of those has it computed again when the new one is served, if a bad gateway replays them on a stream of this class?
-/// If `one_lacks`, a bad key node says that it lacks their votes.
-pub fn served_payslips_ahead_of_a_new_one(seed: u64, replays: Option<Class>, one_lacks: bool) -> usize {
-    pay_after_a_wipe(seed, replays, one_lacks).0
+pub fn served_payslips_ahead_of_a_new_one(seed: u64, replays: Option<Class>) -> usize {
+    pay_after_a_wipe(seed, replays).0
 }
 
 /// The same, but how long the new one waits. An operator may well compute replays while that waits for finality.
-pub fn wait_of_a_new_payslip_ms(seed: u64, replays: Option<Class>, one_lacks: bool) -> u64 {
-    pay_after_a_wipe(seed, replays, one_lacks).1
+pub fn wait_of_a_new_payslip_ms(seed: u64, replays: Option<Class>) -> u64 {
+    pay_after_a_wipe(seed, replays).1
 }
 
-fn pay_after_a_wipe(seed: u64, replays: Option<Class>, one_lacks: bool) -> (usize, u64) {
+fn pay_after_a_wipe(seed: u64, replays: Option<Class>) -> (usize, u64) {
     let has_room = |world: &World| {
         world.gateways.iter().all(|it| !it.is_tiny) && world.key_nodes.iter().all(|it| it.bounds.grants > 100)
     };
@@ -91,7 +91,7 @@ fn pay_after_a_wipe(seed: u64, replays: Option<Class>, one_lacks: bool) -> (usiz
     world.bad_gateway.classes.clear();
     let (base, _) = world.start_rush();
     let served: Vec<_> = (1..=100)
-        .map(|by| world.pay(Operation::Mul(base, (BACKLOG + by) as _), 1).request.handles[0])
+        .map(|by| world.pay(Operation::Mul(base, (BACKLOG + by) as _), 1).warrant().handles()[0])
         .collect();
     world.run_until(world.now_ms + STEP_MS);
     world.settle("the first payslips", 3 * STEP_MS, World::still_waiting);
@@ -101,12 +101,6 @@ fn pay_after_a_wipe(seed: u64, replays: Option<Class>, one_lacks: bool) -> (usiz
     world.crash_operator(OPERATOR);
     world.bad_gateway.classes.extend(replays);
     world.run_until(world.now_ms + STEP_MS / 5);
-    if one_lacks {
-        let SimOperator { streams, subscriptions, .. } = &mut world.operators[OPERATOR];
-        let stream = streams.iter().find(|it| it.class == Class::Awaited).expect("key nodes are back");
-        let wants = WantResults { add: served.clone(), ..WantResults::default() };
-        subscriptions[Class::Awaited].change(stream.id, &wants).expect("the stream is open");
-    }
     world.pay(Operation::Neg(base), 1);
     let paid_ms = world.now_ms;
     world.settle("the new payslip", 30 * STEP_MS, World::still_waiting);
@@ -137,25 +131,21 @@ impl World {
         let base = self.emit(Operation::Constant(1), false);
         let backlog: Vec<_> =
             (0..BACKLOG).map(|by| self.emit(Operation::Mul(base, by as _), false)).collect();
-        self.ledger.mempool.push(request([0; 32], backlog.clone()));
+        let request = self.request(backlog.clone());
+        self.ledger.mempool.push(request);
         self.run_until(self.now_ms + STEP_MS / 2);
         (base, backlog)
     }
 
     /// Pays a reader, who begins to read. The `rest` of the block waits for the rush, so no checkpoint takes the place of a
     /// vote.
-    fn pay(&mut self, operation: Operation, rest: i32) -> SignedRequest {
+    fn pay(&mut self, operation: Operation, rest: i32) -> Signed {
         let (net, reader) = (self.emit(operation, true), self.readers.people[0].address());
         (0..rest).for_each(|by| _ = self.emit(Operation::Mul(net, by as _), false));
         let grantor = Grantor { account: Address::ZERO, has_quota: true };
         let grant = PermanentGrant { reader, grantor, handles: vec![net] };
         self.ledger.mempool.push(Transaction::Emit(vec![Event::GrantedForever(grant)]));
-        let key = B256::left_padding_from(&self.bad_gateway.signed.len().to_be_bytes());
-        let payslip = Request { grants: vec![vec![net]], ..Request::new(reader, vec![net], key, u64::MAX) };
-        let payslip = payslip.sign(&self.network, &self.readers.people[0]);
-        self.overhear(payslip.clone(), true);
-        self.start_read(payslip.clone());
-        payslip
+        self.read_directly(vec![net])
     }
 
     fn percent_computed(&self, handles: &[Handle]) -> usize {

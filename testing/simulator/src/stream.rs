@@ -1,10 +1,6 @@
 //! Streams: ordered, delayed, with little room, and in the storm liable to break at any point.
 
-use std::{
-    cell::{Cell, RefCell},
-    collections::VecDeque,
-    rc::Rc,
-};
+use std::{cell::RefCell, collections::VecDeque, rc::Rc};
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -32,7 +28,7 @@ pub struct End<Out, In> {
     outgoing: Pipe<Out>,
     incoming: Pipe<In>,
     room: usize,
-    sent: Cell<usize>,
+
     /// When it learns that the stream has ended.
     ends_ms: Option<u64>,
 }
@@ -45,9 +41,8 @@ impl Wire {
 
     pub fn connect<A, B>(&mut self) -> (End<A, B>, End<B, A>) {
         let (there, back, room) = (Pipe::default(), Pipe::default(), self.rng.gen_range(1..5));
-        let near =
-            End { outgoing: there.clone(), incoming: back.clone(), room, sent: 0.into(), ends_ms: None };
-        (near, End { outgoing: back, incoming: there, room, sent: 0.into(), ends_ms: None })
+        let near = End { outgoing: there.clone(), incoming: back.clone(), room, ends_ms: None };
+        (near, End { outgoing: back, incoming: there, room, ends_ms: None })
     }
 
     fn strikes(&mut self, probability: f64) -> bool {
@@ -65,18 +60,9 @@ impl<Out, In> End<Out, In> {
         self.outgoing.borrow().len() < self.room || Rc::strong_count(&self.outgoing) == 1
     }
 
-    pub fn sent(&self) -> usize {
-        self.sent.get()
-    }
-
-    /// Whether a message that came behind so many has found room by now.
-    pub fn has_room_behind(&self, sent: usize) -> bool {
-        self.outgoing.borrow().len() < self.room + (self.sent() - sent)
-    }
-
     pub fn send(&self, wire: &mut Wire, message: Out) {
         wire.traffic += 1;
-        self.sent.update(|sent| sent + 1);
+
         self.outgoing.borrow_mut().push_back((wire.arrival_ms(0.03, 8000), message));
     }
 

@@ -35,6 +35,7 @@ impl World {
             network.key_nodes.epoch = serial;
         }
         self.network = Rc::new(network);
+        self.bad_gateway.streams.clear();
         (0..self.operators.len()).for_each(|index| self.crash_operator(index));
         (0..self.key_nodes.len()).for_each(|index| self.crash_key_node(index));
         for index in 0..self.gateways.len() {

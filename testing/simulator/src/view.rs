@@ -47,7 +47,7 @@ impl World {
             }
             match node {
                 Node::Operator(index) => self.operator_follows(index, &update),
-                Node::Key(index) => self.key_nodes[index].machine.on_chain(&update),
+                Node::Key(index) => self.key_nodes[index].judge.on_chain(&update),
                 Node::Gateway(index) => self.gateways[index].follow(&update, self.now_ms),
             }
         }

@@ -1,11 +1,15 @@
 //! The clock, the network, and the plan of one run.
 
-use std::{cell::Cell, collections::BTreeMap, rc::Rc};
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, HashMap},
+    rc::Rc,
+};
 
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use veilpay_protocol::{
-    Address, B256, Committee, Contracts, GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo,
+    Address, B256, Committee, Contracts, GatewayInfo, Handle, Identity, KeyNodeInfo, Network, OperatorInfo,
 };
 
 use crate::{
@@ -46,6 +50,8 @@ pub struct World {
     pub gateways: Vec<SimGateway>,
     pub bad_gateway: BadGateway,
     pub readers: Readers,
+    /// Every list that an operator has been asked to vote on, by its name.
+    pub lists: HashMap<Handle, Vec<Handle>>,
     pub counts: Counts,
     pub wire: Wire,
     pub are_workers_halted: bool,
@@ -77,12 +83,18 @@ pub fn play(mut world: World) -> Counts {
 
 impl World {
     pub fn new(seed: u64) -> Self {
+        Self::with_contracts(seed, Contracts::default())
+    }
+
+    pub fn with_contracts(seed: u64, contracts: Contracts) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let (size, quorum) =
             [(4, 3), (4, 3), (4, 3), (7, 5), (7, 5), (7, 5), (7, 5), (20, 14)][rng.gen_range(0..8)];
         let key_nodes = KEY_THRESHOLD + usize::from(rng.gen_bool(0.3));
         let identities: Vec<_> = (0..size).map(|_| Identity::generate(&mut rng)).collect();
         let network = Rc::new(Network {
+            spares: Vec::new(),
+            revision: Default::default(),
             urls: Default::default(),
             deployed: None,
             chain_id: 1,
@@ -91,7 +103,7 @@ impl World {
             registrar: None,
             registrar_url: None,
             token: None,
-            contracts: Contracts::default(),
+            contracts,
             operators: Committee::new(
                 quorum,
                 identities
@@ -127,13 +139,12 @@ impl World {
                     SimOperator::new(&network, index, identity, conduct, rng.gen_range(1..12), AGEING_BLOCKS)
                 })
                 .collect(),
-            key_nodes: (0..key_nodes)
-                .map(|index| SimKeyNode::new(&network, index, &ledger, &mut rng))
-                .collect(),
+            key_nodes: (0..key_nodes).map(|_| SimKeyNode::new(&network, &ledger, &mut rng)).collect(),
             gateways: (0..GATEWAYS)
                 .map(|_| SimGateway::new(&network, ledger.tips().finalized, &mut rng, 0))
                 .collect(),
-            bad_gateway: BadGateway::new(key_nodes),
+            bad_gateway: BadGateway::new(),
+            lists: HashMap::new(),
             readers: Readers::new(&mut rng),
             wire: Wire::new(seed, loss),
             are_workers_halted: false,
@@ -153,6 +164,7 @@ impl World {
         self.every(BLOCK_MS, Rc::new(Self::ledger_tick));
         for index in 0..self.operators.len() {
             self.every(TICK_MS, Rc::new(move |world| world.operator_tick(index)));
+            self.every(TICK_MS, Rc::new(move |world| world.demand_everything(index)));
         }
         for index in 0..self.key_nodes.len() {
             self.every(TICK_MS, Rc::new(move |world| world.key_node_tick(index)));

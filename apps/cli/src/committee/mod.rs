@@ -11,7 +11,7 @@ use clap::{Args, Subcommand, ValueEnum};
 use serde::Serialize;
 use veilpay_chain::{Rpc, Sender, Tag, Tx, verify_network};
 use veilpay_localnet::changes;
-use veilpay_node::identity_file;
+use veilpay_node::{cleartext::is_safe_for_credentials, identity_file};
 use veilpay_protocol::{Address, Network, abi::Committees::withdrawCall};
 
 pub use self::report::{Underway, sitting};
@@ -46,7 +46,7 @@ pub enum Proposal {
         #[command(flatten)]
         by: KeyNodeArgs,
     },
-    /// Approve further seats
+    /// Approve further seats, or spares
     Add {
         /// The committee
         role: Seat,
@@ -58,7 +58,7 @@ pub enum Proposal {
         #[command(flatten)]
         by: KeyNodeArgs,
     },
-    /// Approve giving up seats of one committee
+    /// Approve giving up seats of one committee, or dismissing spares
     Remove {
         /// Those who leave
         #[arg(value_name = "ADDRESS", required = true)]
@@ -87,6 +87,8 @@ pub enum Proposal {
 pub enum Seat {
     Operator,
     Keynode,
+    /// An operator that waits for the seat of an absent or lying one
+    Spare,
 }
 
 #[derive(Args)]
@@ -128,7 +130,7 @@ impl KeyNodeArgs {
         let identity = identity_file::read(&self.key).map_err(|error| Exit::BadInput.because(error))?;
         let sender = connect(self.ledger.as_ref().unwrap_or(&file.ledger), identity).await?;
         verify_network(sender.rpc(), &file).await?;
-        let (network, _) = sender.rpc().sitting(&file, Tag::Finalized).await?;
+        let network = sender.rpc().sitting_with_urls(&file, Tag::Finalized, is_safe_for_credentials).await?;
         match network.key_node_index(sender.address()) {
             Some(_) => Ok((sender, network)),
             None => Err(Exit::Refused

@@ -2,14 +2,16 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tokio::time::{sleep, timeout};
 use veilpay_chain::{Rpc, Tag};
 use veilpay_cipher::DealingKey;
-use veilpay_localnet::changes::{self, KEY_NODE, OPERATOR, replacement, role_of, same_roster};
+use veilpay_localnet::changes::{
+    self, KEY_NODE, OPERATOR, SPARE, replacement, role_of, same_roster, same_spares,
+};
 use veilpay_localnet::{Role, release, upgrade};
 use veilpay_node::{cleartext::is_safe_for_credentials, http};
-use veilpay_protocol::abi::Committees::{Change, cardOfCall, ceremonyOfCall, sittingCall};
+use veilpay_protocol::abi::Committees::{Change, cardOfCall, ceremonyOfCall, isBarredCall, sittingCall};
 use veilpay_protocol::{Address, MAX_KEY_NODES, Network};
 
 use super::history::History;
@@ -22,7 +24,7 @@ impl Proposal {
         let coming = changes::under_way(rpc, network).await?;
         let change = match self {
             Self::Release { factory, .. } if release::is_running(rpc, network, *factory).await? => None,
-            Self::Release { factory, .. } if !release::is_deployed(rpc, network, *factory).await? => {
+            Self::Release { factory, .. } if !release::is_deployed(rpc, *factory).await? => {
                 return Err(Exit::BadInput.because(format!(
                     "{factory} is not this program's code. Check the address, and that you and whoever ran \
                      `veilpay network deploy-code` have the same release"
@@ -46,7 +48,8 @@ impl Proposal {
         let seats = |member| coming.members.contains(member);
         let unseats = |member: &Address| {
             let own = role_of(network, *member).map(|role| same_roster(network, role).role);
-            own == Some(coming.role) && !coming.members.contains(member)
+            own.or(network.is_spare(*member).then_some(SPARE)) == Some(coming.role)
+                && !coming.members.contains(member)
         };
         match self {
             Self::Replace { seats: pairs, .. } => pairs.iter().any(|(old, new)| seats(old) || unseats(new)),
@@ -79,6 +82,7 @@ impl Proposal {
                 let never = || format!("{member} has never had a seat, as far as the ledger has on record");
                 has_threshold(threshold, history.left_by(member, None).with_context(never)?)
             }),
+            Self::Add { role: Seat::Spare, .. } => Ok(()),
             Self::Add { role: seat, threshold, .. } => has_threshold(threshold, seat.role()),
             Self::Refresh { .. } | Self::Release { .. } => Ok(()),
         }
@@ -94,6 +98,27 @@ impl Proposal {
                 return Ok(None);
             }
             Self::Replace { seats, .. } => replacement(network, seats)?,
+            Self::Add { role: Seat::Spare, members, threshold, .. } => {
+                let newcomers = BTreeSet::from_iter(members.iter().filter(|&&it| !network.is_spare(it)));
+                if newcomers.is_empty() {
+                    return Ok(None);
+                }
+                if let Some(member) = newcomers.iter().find(|member| role(member).is_some()) {
+                    bail!("{member} has a seat");
+                }
+                let (mut change, most) = (same_spares(network), network.most_spares());
+                change.members.extend(newcomers);
+                ensure!(change.members.len() <= most, "these operators can have at most {most} spares");
+                threshold.refuse(change)?
+            }
+            Self::Remove { members, threshold, .. } if members.iter().any(|&it| network.is_spare(it)) => {
+                if let Some(member) = members.iter().find(|&&it| !network.is_spare(it)) {
+                    bail!("{member} is no spare, as the others are");
+                }
+                let mut change = same_spares(network);
+                change.members.retain(|spare| !members.contains(spare));
+                threshold.refuse(change)?
+            }
             Self::Add { role: seat, members, threshold, .. } => {
                 let own = seat.role();
                 let newcomers: BTreeSet<_> =
@@ -118,7 +143,7 @@ impl Proposal {
                 threshold.apply(change)?
             }
             Self::Refresh { .. } => same_roster(network, Role::Key),
-            Self::Release { factory, .. } => release::change(network, *factory),
+            Self::Release { factory, .. } => release::change(*factory),
         };
         ensure!(!change.members.contains(&Address::ZERO), "the zero address can have no seat");
         ensure!(
@@ -141,6 +166,11 @@ impl Seat {
 }
 
 impl ThresholdArg {
+    fn refuse(&self, change: Change) -> Result<Change> {
+        ensure!(self.threshold.is_none(), "spares have no threshold");
+        Ok(change)
+    }
+
     fn apply(&self, change: Change) -> Result<Change> {
         let size = change.members.len();
         let threshold = self.threshold.map_or(size * 2 / 3 + 1, usize::from);
@@ -187,12 +217,25 @@ pub async fn consequences(rpc: &Rpc, network: &Network, change: &Change) -> Resu
     if let Some((serial, _)) = changes::under_way(rpc, network).await?.filter(|(_, begun)| begun != change) {
         found.push(format!("It cancels change {serial}, which is under way."));
     }
-    for &account in change.members.iter().filter(|&&member| role_of(network, member).is_none()) {
+    let has_spares = rpc.lineup(network, tag).await?.is_some();
+    if change.role == SPARE && !has_spares {
+        return Err(
+            Exit::Refused.because("the contracts' code has no spares yet; see `veilpay committee release`")
+        );
+    }
+    let is_new =
+        |member| role_of(network, member).is_none() && !(change.role == SPARE && network.is_spare(member));
+    for &account in change.members.iter().filter(|&&member| is_new(member)) {
+        if has_spares && rpc.call(contract, &isBarredCall { account }, tag).await? {
+            return Err(
+                Exit::Refused.because(format!("{account} has lost a seat for lying, and needs a new key"))
+            );
+        }
         // Only a key node registers a dealing key.
         let card = rpc.call(contract, &cardOfCall { account }, tag).await?;
         let (role, name) =
             if card.dealingKey.is_zero() { (OPERATOR, "an operator") } else { (KEY_NODE, "a key node") };
-        if !card.url.is_empty() && role != change.role {
+        if !card.url.is_empty() && (role == KEY_NODE) != (change.role == KEY_NODE) {
             found.push(format!("{account} has registered as {name}, and would sit in the other committee."));
         }
         let url = network.urls.get(&account).unwrap_or(&card.url);
@@ -200,7 +243,7 @@ pub async fn consequences(rpc: &Rpc, network: &Network, change: &Change) -> Resu
             found.push(format!("{account} does not answer at {url:?}, so its seat may be of no use."));
         }
     }
-    if change.role == OPERATOR
+    if matches!(change.role, OPERATOR | SPARE)
         && network.operators.epoch == 0
         && !upgrade::uncarried(rpc, network).await?.is_empty()
     {

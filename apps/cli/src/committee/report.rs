@@ -6,7 +6,7 @@ use anyhow::Result;
 use serde::Serialize;
 use veilpay_chain::{Header, Rpc, RpcError, Tag};
 use veilpay_localnet::Role;
-use veilpay_localnet::changes::{KEY_NODE, OPERATOR, at_one_block, role_of, same_roster};
+use veilpay_localnet::changes::{KEY_NODE, OPERATOR, SPARE, at_one_block, role_of, same_roster, same_spares};
 use veilpay_node::cleartext::is_safe_for_credentials;
 use veilpay_protocol::abi::Committees::{
     cardOfCall, ceremonyOfCall, confirmationOfCall, latestChangeCall, progressCall,
@@ -15,7 +15,7 @@ use veilpay_protocol::{Address, Committee, KeyNodeInfo, Network, OperatorInfo};
 
 /// The view of the final block, with the URLs at which nodes look for each other.
 pub async fn sitting(rpc: &Rpc, file: &Network) -> Result<Network, RpcError> {
-    match rpc.is_outdated(file).await? {
+    match rpc.is_outdated(file).await? || !rpc.revision(file, Tag::Finalized).await?.is_zero() {
         true => rpc.sitting_with_urls(file, Tag::Finalized, is_safe_for_credentials).await,
         false => Ok(file.clone()),
     }
@@ -24,6 +24,7 @@ pub async fn sitting(rpc: &Rpc, file: &Network) -> Result<Network, RpcError> {
 #[derive(Serialize)]
 pub struct Report {
     operators: Committee<OperatorInfo>,
+    spares: Vec<OperatorInfo>,
     key_nodes: Committee<KeyNodeInfo>,
     change: Option<Underway>,
 }
@@ -47,7 +48,12 @@ impl Report {
     pub async fn read(rpc: &Rpc, file: &Network) -> Result<Self> {
         let network = sitting(rpc, file).await?;
         let change = Underway::read(rpc, &network).await?;
-        Ok(Self { operators: network.operators, key_nodes: network.key_nodes, change })
+        Ok(Self {
+            operators: network.operators,
+            spares: network.spares,
+            key_nodes: network.key_nodes,
+            change,
+        })
     }
 }
 
@@ -66,6 +72,7 @@ impl Underway {
         let sitting = match change.role {
             OPERATOR => same_roster(network, Role::Operator).members,
             KEY_NODE => same_roster(network, Role::Key).members,
+            SPARE => same_spares(network).members,
             _ => Vec::new(),
         };
         let names = change
@@ -78,10 +85,10 @@ impl Underway {
                 .members
                 .iter()
                 .copied()
-                .filter(|&member| role_of(network, member).is_none())
+                .filter(|&member| role_of(network, member).is_none() && !sitting.contains(&member))
                 .collect(),
             leaving: sitting.into_iter().filter(|member| !change.members.contains(member)).collect(),
-            threshold: (!change.members.is_empty()).then_some(change.threshold),
+            threshold: matches!(change.role, OPERATOR | KEY_NODE).then_some(change.threshold),
             code: names.zip(change.codes).collect(),
             delay_left_s: progress.readyAt.saturating_sub(block.timestamp),
             ..Self::default()
@@ -114,7 +121,7 @@ impl Underway {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { operators, key_nodes, change } = self;
+        let Self { operators, spares, key_nodes, change } = self;
         writeln!(
             f,
             "operators  epoch {}, in which {} of {} must agree",
@@ -125,6 +132,14 @@ impl fmt::Display for Report {
         for (seat, node) in operators.iter().enumerate() {
             writeln!(f, "  {seat:>2}  {}  {}", node.address, node.url.escape_debug())?;
         }
+        writeln!(
+            f,
+            "spares     {}",
+            if spares.is_empty() { "none" } else { "in the order in which they get seats" }
+        )?;
+        spares
+            .iter()
+            .try_for_each(|node| writeln!(f, "      {}  {}", node.address, node.url.escape_debug()))?;
         writeln!(
             f,
             "key nodes  epoch {}, in which {} of {} must take part",

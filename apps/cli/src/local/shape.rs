@@ -11,6 +11,7 @@ use clap::Args;
 use serde::{Deserialize, Serialize};
 use veilpay_localnet::{Ledger, Options, Pad, PadMode, Plan, Registrar, Role};
 use veilpay_node::{identity_file, whole_file};
+use veilpay_protocol::most_spares;
 
 use crate::exit::Exit;
 
@@ -33,6 +34,12 @@ pub struct Shape {
     /// Matching votes that accept a ciphertext [default: the fewest above two thirds]
     #[arg(long, value_name = "COUNT")]
     operator_quorum: Option<usize>,
+    // Off by default. Gain: a dead or lying operator is replaced with nobody awake. Why off: on one machine, spares
+    // share the operators' fate, and admitting them makes the start some 20 blocks longer. Turn on: to try a swap. See
+    // journal/spares.md.
+    /// Further operators to start, which take the seats of absent or lying ones
+    #[arg(long, default_value_t = 0, value_name = "COUNT")]
+    pub spares: usize,
     /// Key nodes to start [default: 13, or as many as the network already has]
     #[arg(long, value_name = "COUNT")]
     key_nodes: Option<usize>,
@@ -85,6 +92,9 @@ impl Shape {
     pub fn plan(&self, dir: &Path) -> Result<Plan> {
         let mut plan = Plan::new(dir, self.options(dir)?)?;
         plan.is_lasting = true;
+        while plan.nodes_of(Role::Operator).filter(|node| plan.is_newcomer(node.id)).count() < self.spares {
+            plan.add_newcomer(Role::Operator)?;
+        }
         if self.pad_scale.is_some() {
             let pad = plan.options().pad;
             let costs = [("add_ms", pad.add_ms), ("mul_ms", pad.mul_ms), ("input_ms", pad.input_ms)];
@@ -153,6 +163,8 @@ impl Shape {
             block_ms,
         };
         options.validate()?;
+        let most = most_spares(options.operators, options.operator_quorum);
+        ensure!(self.spares <= most, "{} operators can have at most {most} spares", options.operators);
         Ok(options)
     }
 }

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use veilpay_client::Quotas;
-use veilpay_localnet::{Localnet, Plan};
+use veilpay_localnet::{Localnet, Plan, Role};
 use veilpay_node::{CancellationToken, Server, process::cancel_on_signal};
 
 use super::{UpArgs, folder::Summary};
@@ -50,6 +50,11 @@ async fn serve(args: &UpArgs, net: &Localnet, output: Output) -> Result<()> {
         if let Err(error) = net.release_own_code().await {
             output.warn(format!("the contracts still run their earlier code: {error:#}"));
         }
+    }
+    if args.shape.spares > 0 {
+        output.progress("Admitting the spares");
+        let operators = net.plan().nodes_of(Role::Operator).map(|node| node.id);
+        net.admit_spares(&Vec::from_iter(operators.filter(|&id| net.plan().is_newcomer(id)))).await?;
     }
     if let Some(token) = net.network().token {
         // Without one its work is best effort, which is slower only while others crowd it out.

@@ -33,7 +33,7 @@ impl fmt::Display for Shown {
                 f,
                 "{} {:?}  {}",
                 row.worker,
-                row.name,
+                format!("{} {}", row.number, row.name).trim(),
                 Vec::from_iter(amounts.chain(texts)).join(", ")
             )?;
         }

@@ -25,6 +25,11 @@ use super::{
 use crate::output::Output;
 
 pub async fn totals(firm: &Firm<Native>, at: &AtFirm, which: &Selection, output: Output) -> Result<()> {
+    if let Some(days) = which.several_paydays(firm).await?
+        && firm.summary().await?.officers.employer == at.party.host().await?.actor()
+    {
+        return Office::open(firm.clone(), at, output).await?.sums(days).await;
+    }
     let mut found = match which.find(firm, &at.party, None).await? {
         Found::BeforeMove(run) => {
             return first_release::totals(&run.firm, &at.party, run.number, output).await;
@@ -34,6 +39,14 @@ pub async fn totals(firm: &Firm<Native>, at: &AtFirm, which: &Selection, output:
     let host = at.party.host().await?;
     let employer =
         (firm.summary().await?.officers.employer == host.actor()).then(|| Employer::new(firm.clone()));
+    let dates = found.period.dates;
+    if employer.is_some() && found.period.off_cycle.is_none() && dates.days() > 62 {
+        output.warn(format!(
+            "these are the totals of one payday. For all that was paid on its days, as a tax return asks, run \
+             `veilpay payroll history --from {} --to {}`",
+            dates.first, dates.last
+        ));
+    }
     let run = label(&found.runs[0]);
     // The treasury is to be that after the period's last change.
     found.runs.sort_by_key(|(_, run)| run.bookedAt);
@@ -66,6 +79,7 @@ pub async fn totals(firm: &Firm<Native>, at: &AtFirm, which: &Selection, output:
     output.figures(&Totals {
         run,
         period: found.period,
+        pay_date: books[0].pay_date.filter(|&date| books.iter().all(|it| it.pay_date == Some(date))),
         workers_paid,
         workers_unpaid: unpaid.missed.len(),
         workers_hired_since: unpaid.hired_since.len(),
@@ -108,10 +122,13 @@ impl Office<'_> {
         let recovered = self.firm().resolve(search.parse().ok().as_slice()).await?;
         let is_wanted = |it: &StaffMember| {
             recovered.contains(&it.worker)
-                || format!("{}\n{}", it.name, it.worker).to_lowercase().contains(&search)
+                || format!("{}\n{}\n{}", it.name, it.number, it.worker).to_lowercase().contains(&search)
         };
-        let mut table = Table::of_workers(["status", "salary", "limit"]);
-        for (it, (salary, limit)) in self.employer.staff_with_terms(is_wanted).await? {
+        let staff = self.employer.staff_with_terms(is_wanted).await?;
+        let has_raises = staff.iter().any(|(it, (salary, _))| it.next_salary(*salary).is_some());
+        let columns = ["status", "salary", "limit"].into_iter().chain(has_raises.then_some("waiting_raise"));
+        let mut table = Table::of_workers(columns);
+        for (it, (salary, limit)) in staff {
             let status = if it.is_employed {
                 "employed"
             } else if it.owes {
@@ -119,10 +136,15 @@ impl Office<'_> {
             } else {
                 "dismissed"
             };
+            let raise = it
+                .next_salary(salary)
+                .map(|it| format!("{} from {}", it.salary, it.from).replace(['$', ','], ""));
+            let cells = [json!(status), json!(it.is_employed.then_some(salary)), json!(limit)];
             table.push(
                 &it.name,
+                &it.number,
                 it.worker,
-                [json!(status), json!(it.is_employed.then_some(salary)), json!(limit)],
+                cells.into_iter().chain(has_raises.then(|| json!(raise))),
             );
         }
         self.output.figures(&table)
@@ -136,8 +158,19 @@ impl Office<'_> {
         let mut table = Table::of_workers(shown(Lines::default()).map(|(name, _)| name).chain(["status"]));
         let lines = self.employer.register(&period).await?.into_iter();
         for it in lines.filter(|it| which.run.is_none() || numbers.contains(&it.run)) {
+            if it.is_lost {
+                self.output.warn(format!(
+                    "the operators rejected the proof of the payment to {}. Reverse it",
+                    it.worker
+                ));
+            }
             let status = json!(if it.run > funded { "due" } else { "paid" });
-            table.push(&it.name, it.worker, shown(it.lines).map(|(_, amount)| json!(amount)).chain([status]));
+            table.push(
+                &it.name,
+                &it.number,
+                it.worker,
+                shown(it.lines).map(|(_, amount)| json!(amount)).chain([status]),
+            );
         }
         // Not in the table, whose sums must be the period's.
         let reversed = self.employer.reversed_payments(&period).await;

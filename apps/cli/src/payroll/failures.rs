@@ -20,6 +20,7 @@ fn exit_of_firm(error: &FirmError) -> Exit {
         Host(HostError::Unknown(_)) => Exit::Unknown,
         Host(HostError::Reverted(reason)) if reason.is_empty() => Exit::Delayed,
         Host(HostError::Pruned) | Unreadable(_) | TooLarge | ProofRejected | ForeignHeadroom => Exit::Failed,
+        BadProof(_) => Exit::Refused,
         Stopped { cause, .. } => exit_of_firm(cause),
         Lines(_) | Amount(_) | LimitsAbovePay(_) | NotAFirm(_) | PeriodOutOfRange | TextTooLong(_) => {
             Exit::BadInput
@@ -33,9 +34,9 @@ fn exit_of_firm(error: &FirmError) -> Exit {
         OwnSpare | UndeclaredKey | OtherFirmExists { .. } | ReferenceOfOtherDays(_) => Exit::BadInput,
         ProposalSpent | ReferenceOfBooks => Exit::BadInput,
         ProposalCancelled | ChangedSinceReview | OthersDue(_) | NoProofOfFunds => Exit::Refused,
-        NoOrder | FiguresNotShared | RatesAboveWhole => Exit::BadInput,
-        TooLateToCancel => Exit::Refused,
-        KeepsChanging => Exit::Delayed,
+        UnknownNumber(_) | NumbersAreSealed | NoOrder | FiguresNotShared | RatesAboveWhole => Exit::BadInput,
+        TooLateToCancel | WithdrawnTo(_) => Exit::Refused,
+        KeepsChanging | TakeoverWaits(_) => Exit::Delayed,
         DebtsBeforeToken(_) | RunStopped | MayBeDrawn(_) => Exit::Refused,
         HeldForAnother { .. } | SharedReader(_) | DeadEnd(_) | DebtsBeforeMove(_) | ChangedDuringMove => {
             Exit::Refused
@@ -93,6 +94,7 @@ pub fn of_token(error: TokenError) -> anyhow::Error {
         TokenError::TooLittle { has } => Exit::Refused.because(format!("{error}: it is {}", shown(has))),
         TokenError::ApprovalRefused(_)
         | TokenError::NeedsRelease
+        | TokenError::NeedsOperators
         | TokenError::NotTheReader(_)
         | TokenError::NotASigner(_) => Exit::Refused.because(error),
         TokenError::Unknown(_) => Exit::Unknown.because(error),

@@ -19,7 +19,8 @@ use crate::exit::Exit;
 
 #[derive(Args, Default)]
 pub struct FileArgs {
-    /// CSV or .xlsx, in dollars. It has the column address. To hire, salary and optionally limit and name. To pay, either
+    /// CSV or .xlsx, in dollars. It has the column address or staff_number. To hire, address, salary and optionally limit,
+    /// name and staff_number. To pay, either
     /// bonus, or net with what is withheld
     file: PathBuf,
     /// Read a field from another column, such as address=Receiver or 'bonus=#3'. May be repeated

@@ -8,6 +8,7 @@ pub mod failures;
 mod file;
 mod first_release;
 mod founding;
+mod history;
 mod money;
 mod office;
 mod officers;
@@ -24,11 +25,13 @@ pub mod statements;
 mod table;
 pub mod wallets;
 pub mod worker;
+mod worker_arg;
 mod years;
 
 use anyhow::Result;
 use veilpay_payroll::Native;
 use veilpay_payroll_client::Firm;
+use veilpay_payroll_rules::RosterOptions;
 
 use self::{
     command::{Change, Command, NewCommand},
@@ -52,7 +55,9 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
 
 async fn run_at(firm: Firm<Native>, command: &Command, at: &party::AtFirm, output: Output) -> Result<()> {
     if command.only_checks() {
-        at.party.host().await?.forbid_changes();
+        let host = at.party.host().await?;
+        host.forbid_changes();
+        host.read_one_block();
     }
     let office = async || Office::open(firm.clone(), at, output).await;
     match command {
@@ -67,18 +72,28 @@ async fn run_at(firm: Firm<Native>, command: &Command, at: &party::AtFirm, outpu
             office.warn_of_waiting_taxes().await;
             office.treasury().await
         }
-        Command::Debt { worker, .. } => office().await?.debt(*worker).await,
+        Command::Debt { worker, .. } => {
+            let office = office().await?;
+            office.debt(office.find(worker).await?).await
+        }
         Command::Fund { amount, restart, reference, .. } => {
             office().await?.deposit(*amount, *restart, &reference.reference).await
         }
         Command::Hire { file, rehire, review, quota, .. } => {
             office().await?.hire(file, *rehire, review, quota).await
         }
-        Command::Pay { file, period, off_cycle, run, hold, review, quota, .. } => {
+        Command::Pay { file, period, off_cycle, pay_date, run, hold, review, quota, .. } => {
             let period = periods::to_pay(&firm, period.as_deref(), off_cycle, *run).await?;
             office()
                 .await?
-                .pay(file, (period, off_cycle.off_cycle.as_deref()), run.unwrap_or(0), *hold, review, quota)
+                .pay(
+                    file,
+                    (period, off_cycle.off_cycle.as_deref(), *pay_date),
+                    run.unwrap_or(0),
+                    *hold,
+                    review,
+                    quota,
+                )
                 .await
         }
         Command::Change(change) => change_at(&office().await?, change).await,
@@ -98,7 +113,8 @@ async fn run_at(firm: Firm<Native>, command: &Command, at: &party::AtFirm, outpu
         Command::New(NewCommand::Cancel { file, .. }) => office().await?.cancel(file).await,
         Command::New(NewCommand::Release { .. }) => office().await?.release().await,
         Command::New(NewCommand::Reverse { worker, which, payment, note, .. }) => {
-            office().await?.reverse(*worker, which, payment.get(), note).await
+            let office = office().await?;
+            office.reverse(office.find(worker).await?, which, payment.get(), note).await
         }
         Command::New(NewCommand::Withdraw { amount, to, reference, .. }) => {
             if reference.is_none() && amount.0 != 0 {
@@ -114,6 +130,10 @@ async fn run_at(firm: Firm<Native>, command: &Command, at: &party::AtFirm, outpu
         Command::New(NewCommand::DismissFile { file, review, .. }) => {
             office().await?.dismiss_file(file, review).await
         }
+        Command::New(NewCommand::Roster { file, rehire, dismiss_absent, review, quota, .. }) => {
+            let options = RosterOptions { takes_back: *rehire, dismisses_absent: *dismiss_absent };
+            office().await?.roster(file, options, review, quota).await
+        }
         Command::New(NewCommand::Unignore { header, .. }) => office().await?.unignore(header).await,
         Command::New(NewCommand::Name { name, .. }) => office().await?.rename(name).await,
         &Command::New(NewCommand::CorrectMove { paid_until, deficit, yes, .. }) => match paid_until {
@@ -123,6 +143,7 @@ async fn run_at(firm: Firm<Native>, command: &Command, at: &party::AtFirm, outpu
         Command::New(NewCommand::Sponsor { sponsor, .. }) => office().await?.set_sponsor(*sponsor).await,
         Command::New(NewCommand::Staff { search, .. }) => office().await?.staff(search.as_deref()).await,
         Command::New(NewCommand::Register { which, .. }) => office().await?.register(which).await,
+        Command::New(NewCommand::History { days, .. }) => office().await?.history(days).await,
         Command::New(NewCommand::Statements { year, old_files, .. }) => {
             office().await?.statements(year.year, old_files).await
         }
@@ -132,10 +153,12 @@ async fn run_at(firm: Firm<Native>, command: &Command, at: &party::AtFirm, outpu
 async fn change_at(office: &Office<'_>, change: &Change) -> Result<()> {
     match change {
         Change::Abandon { .. } => office.abandon().await,
-        Change::Salary { terms, yes } => office.set_salary(terms.worker, terms.amount, *yes).await,
-        Change::Limit(terms) => office.set_limit(terms.worker, terms.amount).await,
-        Change::Dismiss { worker, .. } => office.dismiss(*worker).await,
-        Change::CloseDebt { worker, .. } => office.close_debt(*worker).await,
+        Change::Salary { terms, yes } => {
+            office.set_salary(office.find(&terms.worker).await?, terms.amount, *yes).await
+        }
+        Change::Limit(terms) => office.set_limit(office.find(&terms.worker).await?, terms.amount).await,
+        Change::Dismiss { worker, .. } => office.dismiss(office.find(worker).await?).await,
+        Change::CloseDebt { worker, .. } => office.close_debt(office.find(worker).await?).await,
         Change::Rates { rates, .. } => office.set_rates(rates.check()?).await,
         Change::Year { year, yes, .. } => office.start_year(*year, *yes).await,
         Change::GrantAuditor { auditor, which, .. } => office.grant_auditor(*auditor, which).await,
@@ -148,7 +171,7 @@ async fn change_at(office: &Office<'_>, change: &Change) -> Result<()> {
 
 impl Command {
     fn only_shows(&self) -> bool {
-        use NewCommand::{Register, Staff, Statements};
+        use NewCommand::{History, Register, Staff, Statements};
         matches!(
             self,
             Self::Show { .. }
@@ -156,15 +179,15 @@ impl Command {
                 | Self::Totals { .. }
                 | Self::Taxes { .. }
                 | Self::Debt { .. }
-                | Self::New(Staff { .. } | Register { .. } | Statements { .. })
+                | Self::New(Staff { .. } | Register { .. } | Statements { .. } | History { .. })
         )
     }
 
     fn only_checks(&self) -> bool {
         match self {
-            Self::Hire { review, quota, .. } | Self::Pay { review, quota, .. } => {
-                review.dry_run || quota.check_quota
-            }
+            Self::Hire { review, quota, .. }
+            | Self::Pay { review, quota, .. }
+            | Self::New(NewCommand::Roster { review, quota, .. }) => review.dry_run || quota.check_quota,
             Self::New(NewCommand::Terms { review, .. } | NewCommand::DismissFile { review, .. }) => {
                 review.dry_run
             }
@@ -180,11 +203,12 @@ impl Command {
                 file.read(Layout::any_hires).map(|it| it.map_or((), |it| file.keep(it)))
             }
             Self::Pay { file, .. } => file.read(Layout::payments).map(|it| file.keep(it)),
-            Self::Change(Change::GrantTax { file, .. }) => file.read(Layout::workers).map(|it| file.keep(it)),
+            Self::Change(Change::GrantTax { file, .. }) => file.read(Layout::listed).map(|it| file.keep(it)),
             Self::New(NewCommand::DismissFile { file, .. }) => {
                 file.read(Layout::leavers).map(|it| file.keep(it))
             }
             Self::New(NewCommand::Terms { file, .. }) => file.read(Layout::new_terms).map(|it| file.keep(it)),
+            Self::New(NewCommand::Roster { file, .. }) => file.read(Layout::roster).map(|it| file.keep(it)),
             Self::Change(Change::Rates { rates, .. }) => rates.check().map(drop),
             _ => Ok(()),
         }

@@ -118,9 +118,17 @@ impl Office<'_> {
         if amount == Micros(0) {
             return self.call_off().await;
         }
-        let (to, replaces) =
-            (to.unwrap_or(self.summary.officers.employer), self.firm().due().await?.withdrawal);
-        let when = self.pay_out(Withdrawal { amount, to, reference: reference.into(), replaces }).await?;
+        let (given, replaces) = (to, self.firm().due().await?.withdrawal);
+        let to = given.unwrap_or(self.summary.officers.employer);
+        let (to, when) = match self
+            .pay_out(Withdrawal { amount, to, reference: reference.into(), replaces })
+            .await
+        {
+            Err(error) if let (None, Some(&Error::WithdrawnTo(former))) = (given, error.downcast_ref()) => {
+                (former, Some(When::Before))
+            }
+            when => (to, when?),
+        };
         let done = match when {
             None => return Ok(()),
             Some(When::Now) => format!("{amount} went to {to}, in the firm's token."),

@@ -5,12 +5,15 @@ use std::{cell::Cell, time::Instant};
 use anyhow::Result;
 use veilpay_client::Work;
 use veilpay_payroll::{Error as HostError, Native};
-use veilpay_payroll_client::{Check, Employer, Firm, Job, Progress, Sent, Submitted, abi::Views::Summary};
+use veilpay_payroll_client::{
+    Check, Employer, Firm, Job, Progress, Sent, SpareOf, Submitted, abi::Views::Summary,
+};
 
 use veilpay_payroll_rules::Review;
 
 use super::{
     command::QuotaArg,
+    officers::warn_of_revival,
     party::AtFirm,
     results::{Done, Forecast},
     review::ReviewArgs,
@@ -39,6 +42,7 @@ impl<'a> Office<'a> {
         if ![officers.employer, officers.approver].contains(&host.actor()) {
             return Err(HostError::NotEmployer { account: host.actor(), employer: officers.employer }.into());
         }
+        warn_of_revival(&firm, SpareOf::Officer(host.actor()), output).await;
         let employer = Employer::new(firm);
         if host.actor() == officers.employer && !host.only_reads() && !host.earlier_readers().is_empty() {
             wallets::sign_in_employer(&employer, host, output).await?;
@@ -59,7 +63,8 @@ impl<'a> Office<'a> {
     /// From now on the job is sent only under the present terms, since its review shows no later change.
     pub async fn begin_review(&self) -> Result<()> {
         self.host.wait_for_earlier().await?;
-        self.reviewed.set(Some(self.firm().summary().await?.termsVersion));
+        let version = self.firm().summary().await?.termsVersion;
+        self.reviewed.set(self.reviewed.get().or(Some(version)));
         Ok(())
     }
 
@@ -119,7 +124,7 @@ impl<'a> Office<'a> {
                 return self.propose(job, &prepared, self.checks.take()).await.map(|()| None);
             }
         };
-        if matches!(job, Job::Hire { .. } | Job::SetTerms(_)) {
+        if matches!(job, Job::Hire { .. } | Job::SetTerms(_) | Job::Roster(_)) {
             self.fund_limits().await;
         }
         Ok(Some(sent))

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use alloy_primitives::Bytes;
 use anyhow::Result;
 use veilpay_payroll::Native;
-use veilpay_payroll_client::{Employer, Error, Firm, Host, Job};
+use veilpay_payroll_client::{Employer, Error, Firm, Host, Job, SpareOf};
 use veilpay_protocol::Address;
 
 use super::{command::OfficerArgs, office::Office, party::AtFirm, results::Done};
@@ -91,6 +91,17 @@ pub async fn take_over(firm: Firm<Native>, at: &AtFirm, output: Output) -> Resul
     let next =
         OfficerArgs { employer: now.employer, approver: Some(now.approver).filter(|it| !it.is_zero()) };
     output.result(&Done::new(format!("{} Name a new spare, with `veilpay payroll spare`.", describe(&next))))
+}
+
+/// It never fails, since the command itself may still be possible.
+pub async fn warn_of_revival(firm: &Firm<Native>, of: SpareOf, output: Output) {
+    let command = match of {
+        SpareOf::Officer(_) => "payroll spare",
+        SpareOf::Worker(_) => "recovery set",
+    };
+    if let Ok(Some(revival)) = firm.revival(of).await {
+        output.warn(format!("{revival} `veilpay {command}` does that"));
+    }
 }
 
 pub fn awaited(other: Address, spare: Address) -> String {

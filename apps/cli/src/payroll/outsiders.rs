@@ -111,7 +111,9 @@ impl Office<'_> {
     }
 
     pub async fn grant_taxes(&self, authority: Address, file: &FileArgs, year: Option<u16>) -> Result<()> {
-        let (all, year) = (file.read(Layout::workers)?, year.unwrap_or(self.summary.year));
+        let sheet = self.identified(file.read(Layout::listed)?).await?;
+        let (all, year) =
+            (Vec::from_iter(sheet.rows.iter().map(|row| row.worker)), year.unwrap_or(self.summary.year));
         self.warn_of_due_pay(year).await?;
         if self.apply(&Job::GrantTaxes { authority, year, workers: all.clone() }).await?.is_none() {
             return Ok(());

@@ -78,7 +78,9 @@ impl Party {
             let keys = Keys { own: self.identity()?, wallet: self.wallet, payer };
             let (client, timeout) =
                 self.timeout.connect(self.network.read()?, 120).await.map_err(Error::from)?;
-            Ok(Native::new(client, keys, timeout))
+            let host = Native::new(client, keys, timeout);
+            host.keep_values();
+            Ok(host)
         };
         self.host.get_or_try_init(connect).await
     }
@@ -98,6 +100,8 @@ impl Party {
 /// Once something has taken effect, no exit code may say that nothing has.
 pub fn conclude(host: &Native, outcome: Result<()>) -> Result<()> {
     outcome.map_err(|error| match exit_in(&error) {
+        // An announcement is all that the command can do for now.
+        _ if matches!(error.downcast_ref(), Some(FirmError::TakeoverWaits(_))) => error,
         Some(Exit::Down | Exit::Delayed) if host.has_changed() => Exit::Unknown.because(format!(
             "only a part is known to be done ({error:#}). Run the same command again; nothing is done twice"
         )),

@@ -2,12 +2,13 @@
 
 use alloy_primitives::aliases::U24;
 use anyhow::Result;
+use jiff::civil::Date;
 use veilpay_payroll::{Outcome, sheet::Layout};
 use veilpay_payroll_client::{
     Error, Job, PayPeriod, Payday,
     abi::Contract::{self, ContractErrors as Refusal},
 };
-use veilpay_payroll_rules::{Finding, Summary};
+use veilpay_payroll_rules::{Finding, Review};
 use veilpay_protocol::Address;
 
 use super::{
@@ -27,16 +28,19 @@ impl Office<'_> {
     pub async fn pay(
         &self,
         file: &FileArgs,
-        (period, reference): (PayPeriod, Option<&str>),
+        (period, reference, pay_date): (PayPeriod, Option<&str>, Option<Date>),
         label: u32,
         hold: bool,
         review: &ReviewArgs,
         quota: &QuotaArg,
     ) -> Result<()> {
-        let sheet = file.read(Layout::payments)?;
-        let (size, payday) =
-            (sheet.rows.len(), Payday { period, label, is_held: hold, rows: sheet.rows.clone() });
-        let mut to_cover = None;
+        let sheet = file.read(Layout::payments)?.paid_on(pay_date, period.dates).map_err(Error::from)?;
+        let sheet = self.identified(sheet).await?;
+        let (size, payday) = (
+            sheet.rows.len(),
+            Payday { period, pay_date: sheet.pay_date(), label, is_held: hold, rows: sheet.rows.clone() },
+        );
+        let mut reviewed = None;
         if !self.is_approver() {
             self.begin_review().await?;
             self.employer.refuse_crowd(&sheet.rows).await?;
@@ -51,7 +55,7 @@ impl Office<'_> {
                     None => advise(it, NOT_PAID, Exit::Refused),
                 })?;
             }
-            let spelling = self.employer.other_spelling(reference.unwrap_or_default()).await?;
+            let spelling = self.employer.other_spelling(reference.unwrap_or_default(), &payday).await?;
             let has_doubts = sheet.states_salaries() || !sheet.unread.is_empty() || spelling.is_some();
             if review.dry_run || work.is_some() || has_doubts {
                 let mut found = self.employer.review_pay(period, &sheet).await?;
@@ -60,20 +64,31 @@ impl Office<'_> {
                     found.findings.retain(|it| !matches!(it, Finding::TreasuryShort { .. }));
                 }
                 self.settle(review, &found)?;
-                if let (Summary::Pay { total, .. }, false) = (found.summary, hold) {
-                    to_cover = Some(total);
-                }
+                reviewed = Some(found);
             }
         }
         if quota.check_quota {
             return Ok(());
         }
         self.warn_of_withdrawal().await?;
-        if let Some(total) = to_cover {
+        if let Some((_, total)) = reviewed.as_ref().and_then(Review::cost).filter(|_| !hold) {
             self.require_funds(total).await?;
         }
         if !self.is_approver() {
             self.remember(&sheet, reference).await?;
+        }
+        if let Some(seen) = reviewed.filter(Review::has_due_raises)
+            && let Some(raises) = self.employer.due_raises(&payday).await?
+        {
+            self.output.progress("The raises come first");
+            if self.apply(&raises).await?.is_none() {
+                return Ok(());
+            }
+            self.begin_review().await?;
+            if self.employer.review_pay(period, &sheet).await?.cost() != seen.cost() {
+                return Err(Exit::Refused
+                    .because("the raises are set, but the firm has changed meanwhile. Run this again"));
+            }
         }
         let Some(sent) = self.apply(&Job::Pay(payday.clone())).await? else { return Ok(()) };
         if !hold {

@@ -97,6 +97,19 @@ impl Selection {
         }
     }
 
+    /// Its days, if they are no payday's period, and some runs are booked under them.
+    pub async fn several_paydays(&self, firm: &Firm<Native>) -> Result<Option<Period>> {
+        let Some(days) = self.ordinary_days() else { return Ok(None) };
+        let runs = firm.runs().await?;
+        let has_some =
+            runs.iter().any(|(_, run)| days.contains(Period { first: run.date(), last: run.date() }));
+        // February is a payday that is still to come, where January's was paid on its fifth.
+        let is_shorter =
+            |run: &Run| run.offCycle.is_zero() && 3 * PayPeriod::of(run).dates.days() < 2 * days.days();
+        Ok((has_some && runs.iter().any(|(_, run)| is_shorter(run)) && self.among(runs)?.is_none())
+            .then_some(days))
+    }
+
     /// A period names one payday. Days that hold others, such as a quarter, are not days in which nobody was paid.
     fn refuse_other_days(&self, runs: &[(u32, Run)]) -> Result<()> {
         let Some(days) = self.ordinary_days() else { return Ok(()) };
@@ -109,7 +122,7 @@ impl Selection {
             return Ok(());
         }
         Err(Exit::BadInput.because(format!(
-            "no payday is for just {days}, and paydays are not added up. These have some of those days:\n  {}",
+            "no payday is for just {days}, and only the employer's `history` adds paydays up. These have some of those days:\n  {}",
             Vec::from_iter(options).join("\n  ")
         )))
     }

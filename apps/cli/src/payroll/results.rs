@@ -104,6 +104,24 @@ impl fmt::Display for Counted {
 }
 
 #[derive(Serialize)]
+pub struct Rostered {
+    pub hired: usize,
+    pub changed: usize,
+    pub dismissed: usize,
+}
+
+impl fmt::Display for Rostered {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self { hired: 0, changed: 0, dismissed: 0 } => f.write_str("There was nothing to change."),
+            Self { hired, changed, dismissed } => {
+                write!(f, "Hired {hired}, changed {changed} and dismissed {dismissed}.")
+            }
+        }
+    }
+}
+
+#[derive(Serialize)]
 pub struct Credit {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub drawn: Option<Micros>,

@@ -6,14 +6,14 @@ use veilpay_payroll::{
     sheet::{Layout, Row, Sheet},
 };
 use veilpay_payroll_client::{Error, Job, NewTerms, abi::Contract};
-use veilpay_payroll_rules::is_unusual_raise;
+use veilpay_payroll_rules::{RosterOptions, Summary, is_unusual_raise};
 use veilpay_protocol::Address;
 
 use super::{
     command::QuotaArg,
     file::FileArgs,
     office::Office,
-    results::{Counted, Done},
+    results::{Counted, Done, Rostered},
     review::{ReviewArgs, unusual_raise},
 };
 use crate::exit::Exit;
@@ -48,7 +48,8 @@ impl Office<'_> {
     }
 
     pub async fn set_terms(&self, file: &FileArgs, review: &ReviewArgs) -> Result<()> {
-        let sheet = self.employer.without_leavers(file.read(Layout::new_terms)?).await?;
+        let sheet =
+            self.employer.without_leavers(self.identified(file.read(Layout::new_terms)?).await?).await?;
         let job = Job::SetTerms(sheet.rows.clone());
         if !self.is_approver() {
             self.begin_review().await?;
@@ -58,14 +59,55 @@ impl Office<'_> {
         self.change(&job, format!("The {} workers of the file now have its terms.", sheet.rows.len())).await
     }
 
+    pub async fn roster(
+        &self,
+        file: &FileArgs,
+        options: RosterOptions,
+        review: &ReviewArgs,
+        quota: &QuotaArg,
+    ) -> Result<()> {
+        if self.is_approver() {
+            return Err(Error::NumbersAreSealed.into());
+        }
+        let sheet = file.read(Layout::roster)?;
+        self.begin_review().await?;
+        let (job, found) = self.employer.plan_roster(&sheet, options).await?;
+        if self.forecast(self.employer.work(&job).await?, quota).await? {
+            return Ok(());
+        }
+        self.settle(review, &found)?;
+        self.remember(&sheet, None).await?;
+        match (self.apply(&job).await?, found.summary) {
+            (Some(_), Summary::Roster { hires, changes, leavers, .. }) => {
+                self.output.result(&Rostered { hired: hires, changed: changes, dismissed: leavers })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// A number may be one that an interrupted command is still giving out.
+    pub async fn identified<T>(&self, sheet: Sheet<T>) -> Result<Sheet<T>> {
+        if sheet.lacks_addresses() && !self.is_approver() {
+            self.begin_review().await?;
+        }
+        Ok(self.employer.identify(sheet).await?)
+    }
+
     pub async fn set_salary(&self, worker: Address, salary: Cents, yes: bool) -> Result<()> {
+        let terms = NewTerms { salary: Some(salary), ..NewTerms::default() };
         if !yes && !self.is_approver() {
             let (present, _) = self.employer.terms(&[worker]).await?[0];
             if is_unusual_raise(present, salary) {
                 return Err(unusual_raise(present, salary));
             }
+            let account = self.firm().account_of(worker).await?;
+            let member = self.employer.staff().await?.into_iter().find(|it| it.worker == account);
+            if let Some(lost) = member.and_then(|it| it.next_salary(present)?.lost_to(&terms)) {
+                return Err(Exit::BadInput.because(format!(
+                    "nothing was sent: the worker {lost}, which this would end. If that is meant, give --yes"
+                )));
+            }
         }
-        let terms = NewTerms { salary: Some(salary), ..NewTerms::default() };
         self.set_one(worker, terms, format!("The salary of {worker} is now {salary}.")).await
     }
 
@@ -88,7 +130,7 @@ impl Office<'_> {
     }
 
     pub async fn dismiss_file(&self, file: &FileArgs, review: &ReviewArgs) -> Result<()> {
-        let sheet = file.read(Layout::leavers)?;
+        let sheet = self.identified(file.read(Layout::leavers)?).await?;
         let (count, workers) = (sheet.rows.len(), sheet.rows.iter().map(|row| row.worker).collect());
         if !self.is_approver() {
             self.begin_review().await?;

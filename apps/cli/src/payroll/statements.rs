@@ -3,6 +3,7 @@
 use std::{fmt, ops::Not};
 
 use anyhow::Result;
+use jiff::civil::Date;
 use serde::{Serialize, Serializer};
 use veilpay_payroll::{DUE, Micros, Native, Rate, write_row};
 use veilpay_payroll_client::{Firm, Lines, Names, PayPeriod, abi::Contract};
@@ -30,6 +31,8 @@ pub struct Payslip {
     pub run: u32,
     pub names: Names,
     pub period: PayPeriod,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pay_date: Option<Date>,
     pub year: u16,
     pub is_due: bool,
     pub is_reversal: bool,
@@ -51,6 +54,7 @@ impl Payslip {
             run,
             names: slip.names,
             period: slip.period,
+            pay_date: slip.pay_date,
             year: slip.year,
             is_due: slip.is_due,
             is_reversal: slip.is_reversal,
@@ -80,6 +84,8 @@ pub struct Year {
 pub struct Totals {
     pub run: u32,
     pub period: PayPeriod,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pay_date: Option<Date>,
     pub workers_paid: u32,
     /// The present staff who lack pay for these days, but for the next.
     pub workers_unpaid: usize,
@@ -109,6 +115,7 @@ impl Totals {
         Self {
             run,
             period: books.period,
+            pay_date: books.pay_date,
             workers_paid: books.payments,
             workers_unpaid: 0,
             workers_hired_since: 0,
@@ -193,7 +200,7 @@ fn without_repaid<S: Serializer>(lines: &Lines, serializer: S) -> Result<S::Ok, 
     serializer.collect_map(shown(*lines))
 }
 
-fn write_lines(f: &mut fmt::Formatter<'_>, columns: &[Lines]) -> fmt::Result {
+pub fn write_lines(f: &mut fmt::Formatter<'_>, columns: &[Lines]) -> fmt::Result {
     for (row, (label, is_always_shown)) in LABELS.into_iter().enumerate() {
         let cells = columns.iter().map(|lines| lines.named()[row].1);
         if is_always_shown || cells.clone().any(|cell| cell.0 != 0) {
@@ -201,6 +208,10 @@ fn write_lines(f: &mut fmt::Formatter<'_>, columns: &[Lines]) -> fmt::Result {
         }
     }
     Ok(())
+}
+
+fn write_pay_date(f: &mut fmt::Formatter<'_>, date: Option<Date>) -> fmt::Result {
+    date.map_or(Ok(()), |it| writeln!(f, "{:<18}{it}", "Pay date"))
 }
 
 fn note_move(f: &mut fmt::Formatter<'_>, lacks_pay: bool) -> fmt::Result {
@@ -231,6 +242,7 @@ impl fmt::Display for Payslip {
             }
         }
         writeln!(f, "{:<18}{}, in tax year {}", "Period", self.period, self.year)?;
+        write_pay_date(f, self.pay_date)?;
         let columns = [self.amounts, self.year_to_date];
         write_row(f, "Payslip", [format!("Run {}", self.run), "Year to date".into()])?;
         write_lines(f, &columns)?;
@@ -263,6 +275,7 @@ impl fmt::Display for Year {
 impl fmt::Display for Totals {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{:<18}{}", "Period", self.period)?;
+        write_pay_date(f, self.pay_date)?;
         write_row(f, "Totals", [format!("Run {}", self.run)])?;
         write_row(f, "Workers paid", [self.workers_paid])?;
         if self.workers_unpaid != 0 {

@@ -5,12 +5,13 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use veilpay_payroll::{Cents, Micros, Native, When};
-use veilpay_payroll_client::{Error, Firm, Holder, WholeYear, Worker};
+use veilpay_payroll_client::{Error, Firm, Holder, SpareOf, WholeYear, Worker};
 use veilpay_protocol::{Address, Handle};
 
 use super::{
     failures::needs_move,
     first_release::{self, earlier},
+    officers::warn_of_revival,
     party::{AtFirm, ReferenceArg},
     periods::{Found, label},
     results::{Collected, Credit, Done, name_employer},
@@ -88,14 +89,16 @@ impl WorkerArgs {
         self.at.party.host().await
     }
 
-    /// Even a payslip may take a call, after a recovery.
     async fn firm(&mut self) -> Result<Option<Firm<Native>>> {
         self.host().await?;
-        let firm = self.at.firm().await?;
-        if firm.is_some() {
-            self.host().await?.relay_without_gas().await?;
-        }
-        Ok(firm)
+        self.checked_firm().await
+    }
+
+    /// Even a payslip may take a call, after a recovery. The [host](Self::host) must have been made.
+    async fn checked_firm(&self) -> Result<Option<Firm<Native>>> {
+        let host = self.at.party.host().await?;
+        let (firm, relays) = tokio::join!(self.at.firm(), host.relay_without_gas());
+        Ok(firm?.map(|it| relays.map(|()| it)).transpose()?)
     }
 
     /// A contract wallet has no key to read with, so its signer's does.
@@ -123,7 +126,8 @@ impl WorkerArgs {
             )));
         }
         let worker = worker?;
-        let record = worker.record().await?;
+        let warning = warn_of_revival(firm, SpareOf::Worker(worker.account()), output);
+        let record = tokio::join!(worker.record(), warning).0?;
         if record.owner != host.actor() {
             return Err(Exit::Refused.because(format!(
                 "only {} acts for {} now",
@@ -141,8 +145,16 @@ async fn employer_of(firm: &Firm<Native>) -> Result<Address> {
 
 pub async fn payslip(mut args: PayslipArgs, output: Output) -> Result<()> {
     args.who.at.party.timeout.skip_catching_up();
-    args.who.host().await?.read_one_block();
-    let (firm, at) = (args.who.firm().await?, &args.who.at);
+    let (host, at) = (args.who.host().await?.clone(), &args.who.at);
+    host.read_one_block();
+    let views = match host.may_be_firm(at.payroll).await.map_err(Error::Host)? {
+        true => {
+            Worker::<Native>::payslip_views(args.who.hired_as.unwrap_or(host.actor()), args.which.is_empty())
+        }
+        false => Vec::new(),
+    };
+    let (firm, ()) = tokio::join!(args.who.checked_firm(), host.look_ahead(at.payroll, &views));
+    let firm = firm?;
     match firm {
         Some(firm) => at.party.conclude(open_payslip(&firm, &args, output).await),
         None => open_old_payslip(at.payroll, &args, output).await,
@@ -225,7 +237,7 @@ async fn open_payslip(
     };
     output.result_at(
         employer_of(firm).await?,
-        &Payslip::new(label(&(posting.run, firm.run(posting.run).await?)), slip),
+        &Payslip::new(label(&(posting.run, firm.run_of(&posting).await?)), slip),
     )
 }
 

@@ -23,7 +23,7 @@ pub fn show_years(years: Vec<YearLine>, output: Output) -> Result<()> {
         };
         let cells =
             shown(it.lines).enumerate().map(|(index, (_, amount))| json!((index < known).then_some(amount)));
-        table.push(&it.name, it.worker, cells);
+        table.push(&it.name, &it.number, it.worker, cells);
     }
     output.figures(&table)
 }

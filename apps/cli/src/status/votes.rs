@@ -47,6 +47,19 @@ pub fn discount(operators: &mut Group, key_nodes: &mut Group) {
     }
 }
 
+/// An operator can tell a key node's call from a gateway's. So one goes too if every gateway that counts waits for it.
+pub fn discount_by_gateways(operators: &mut Group, gateways: &Group) {
+    let reports = Vec::from_iter(gateways.ready_ones().into_iter().flat_map(|at| &gateways.nodes[at].status));
+    let waits_for = |status: &Value, seat: usize| {
+        status["operators_withholding"].as_array().is_some_and(|seats| seats.contains(&seat.into()))
+    };
+    for seat in operators.ready_ones() {
+        if !reports.is_empty() && reports.iter().all(|status| waits_for(status, seat)) {
+            operators.discount(seat, State::Withholding);
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use serde_json::json;
@@ -73,6 +86,25 @@ mod tests {
             assert_eq!(counted(|key_node, _| if key_node < 4 { trouble } else { "voting" }), (20, 9));
             let shielding = |key_node, seat| if key_node >= 4 && seat < 7 { trouble } else { "voting" };
             assert_eq!(counted(shielding), (13, 13));
+        }
+    }
+
+    #[test]
+    fn operators_that_answer_only_key_nodes_do_not_count_and_one_gateway_cannot_say_so_alone() {
+        for (accusers, counted) in [(1, 20), (3, 13)] {
+            let nodes = (0..20).map(|_| Node::new("", State::Ready)).collect();
+            let mut operators = Group { ready: 20, needed: 14, nodes };
+            let gateway = |at| Node {
+                status: Some(
+                    json!({ "operators_withholding": Vec::from_iter((0..7).filter(|_| at < accusers)) }),
+                ),
+                ..Node::new("", State::Ready)
+            };
+            discount_by_gateways(
+                &mut operators,
+                &Group { ready: 3, needed: 1, nodes: (0..3).map(gateway).collect() },
+            );
+            assert_eq!(operators.ready, counted);
         }
     }
 

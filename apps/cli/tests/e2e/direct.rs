@@ -4,10 +4,10 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use axum::{Router, body::Body, routing::any};
 use futures::{StreamExt, future::join_all, stream};
-use veilpay_chain::{Sender, Tag, Tx};
+use veilpay_chain::Tag;
 use veilpay_cipher::{MAX_BOUND, testing::ReaderWork};
 use veilpay_client::Client;
-use veilpay_localnet::{NodeId, Options};
+use veilpay_localnet::Options;
 use veilpay_node::http;
 use veilpay_payroll_client::{Host, Opening};
 use veilpay_protocol::gateway::{DECRYPT_PATH, DecryptCall};
@@ -43,9 +43,9 @@ async fn a_payslip_costs_no_gas_and_both_ways_get_past_two_bad_gateways() {
     let net = TestNet::start(Options { gateways: 3, ..Options::small() }).await;
     let mut firm = TestFirm::found(&net).await;
     firm.pay_and_check(1).await;
-    // The funding's proof was a public request, which goes on the ledger.
+    // The verdict on the pay's inputs and the funding's proof were public requests, which go on the ledger.
     let before = transactions_by_gateway(&net).await;
-    assert_eq!(before.iter().sum::<u64>(), 1);
+    assert_eq!(before.iter().sum::<u64>(), 2);
     for person in &firm.people {
         person.payslip().await.unwrap();
     }
@@ -54,7 +54,7 @@ async fn a_payslip_costs_no_gas_and_both_ways_get_past_two_bad_gateways() {
     let worker = &firm.people[0].identity;
     let (salary, cents) = ([firm.salary_of(worker.address()).await], i128::from(firm.people[0].salary.0));
 
-    let line = format!(r#"{{"id":"{}","stage":"not_final","block":1,"answers":[]}}"#, RequestId::ZERO) + "\n";
+    let line = r#"{"read":0,"stage":"not_final","block":1,"answers":[]}"#.to_owned() + "\n";
     let acknowledgement =
         async || Body::from_stream(stream::iter([Ok::<_, Infallible>(line)]).chain(stream::pending()));
     let mut network = (**net.network()).clone();
@@ -135,25 +135,4 @@ async fn gateways_that_stand_by_do_not_submit_what_the_first_has_sent() {
         is_telling.then_some(())
     })
     .await;
-}
-
-// Known issue: gateway-publishes-direct-reads
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the ledger shows a direct read")]
-async fn whoever_has_seen_a_direct_request_cannot_put_it_on_record() {
-    let net = TestNet::start(Options::small()).await;
-    let firm = TestFirm::found(&net).await;
-    let worker = &firm.people[0].identity;
-    let seen = firm.client.decrypt(worker, &[firm.salary_of(worker.address()).await]).request().clone();
-
-    let gateway = Sender::new(net.watcher(), net.identity(NodeId::gateway(0)).clone().into());
-    let submit = Decryption::submitCall { requests: vec![seen.to_abi()] };
-    gateway
-        .send(Tx::call(net.network().contracts.decryption, &submit))
-        .await
-        .unwrap()
-        .included()
-        .await
-        .unwrap();
-    assert!(block_of(&net, seen.request.id(net.network())).await == 0, "the ledger shows a direct read");
 }

@@ -10,10 +10,11 @@ use std::{
 
 use serde_json::json;
 use tokio::time::timeout;
+use veilpay_adversary::warrant_of;
 use veilpay_chain::{Rpc, RpcError, Scope, Tag};
 use veilpay_localnet::{NodeId, Options};
 use veilpay_node::{NodeConfig, Peer, network_file};
-use veilpay_protocol::{B256, Class, Network, Operation, abi::Decryption::Read, stream::Want};
+use veilpay_protocol::{B256, Class, Network, Operation, abi::Decryption::Read};
 
 use crate::{
     parties::write_committee,
@@ -23,7 +24,7 @@ use crate::{
         command::veilpay,
         firm::TestFirm,
         network::{PATIENCE, TestNet, eventually},
-        shares::outcome,
+        shares::{outcome, true_ask},
     },
 };
 
@@ -35,7 +36,8 @@ async fn a_key_node_takes_no_verdict_from_another_block_than_it_named() {
     let mut firm = TestFirm::found(&net).await;
     firm.pay_and_check(1).await;
     let worker = firm.people[0].identity.clone();
-    let handles = firm.people[0].handles().await;
+    // A table's grants come from its final block, and need no verdict.
+    let handles = [firm.salary_of(worker.address()).await];
     let request = firm.client.decrypt(&worker, &handles);
 
     let (is_replaced, checks) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicUsize::new(0)));
@@ -60,9 +62,9 @@ async fn a_key_node_takes_no_verdict_from_another_block_than_it_named() {
     net.wait_ready(node).await.unwrap();
 
     is_replaced.store(true, SeqCst);
-    let want = Want::direct(request.request().clone(), 0);
+    let ask = true_ask(net.network(), warrant_of(request.call(0))).await;
     let key_node = Peer::new(&net.network().key_nodes[0].url);
-    let mut settled = std::pin::pin!(outcome(&key_node, Class::Covered, want));
+    let mut settled = std::pin::pin!(outcome(&key_node, Class::Covered, 0, &ask));
     tokio::select! {
         early = &mut settled => panic!("it took another block's word: {early:?}"),
         () = eventually("it has asked again and again", async || (checks.load(SeqCst) > 60).then_some(())) => {}
@@ -71,10 +73,10 @@ async fn a_key_node_takes_no_verdict_from_another_block_than_it_named() {
     settled.await.unwrap();
 
     let worker = firm.people[1].identity.clone();
-    let handles = firm.people[1].handles().await;
+    let handles = [firm.salary_of(worker.address()).await];
     is_late.store(true, SeqCst);
-    let want = Want::direct(firm.client.decrypt(&worker, &handles).request().clone(), 0);
-    outcome(&key_node, Class::Covered, want).await.unwrap();
+    let ask = true_ask(net.network(), warrant_of(firm.client.decrypt(&worker, &handles).call(0))).await;
+    outcome(&key_node, Class::Covered, 0, &ask).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -93,13 +95,12 @@ async fn access_checks_of_any_size_agree_with_plain_calls_and_handles_are_derive
             grants: vec![vec![B256::ZERO; 32]; lists],
         };
         let head = net.rpc().header(Tag::Latest).await.unwrap();
-        let answers =
-            net.rpc().may_read(contracts.decryption, (0..count).map(read), &head).await.unwrap().answers;
+        let answers = net.rpc().may_read(&contracts, (0..count).map(read), &head).await.unwrap().answers;
         assert!(answers.iter().map(|it| it.isAllowed).eq((0..count).map(|at| !at.is_multiple_of(3))));
     }
     let head = net.rpc().header(Tag::Latest).await.unwrap();
     let ids = (0..600).map(|at| if at == 599 { id } else { B256::ZERO });
-    let blocks = net.rpc().requested_at(contracts.decryption, ids, &head).await.unwrap();
+    let blocks = net.rpc().requested_at(&contracts, ids, &head).await.unwrap();
     assert_eq!(blocks.iter().position(|&block| block != 0), Some(599));
 
     // On another chain, these operations would have other handles than the endpoint gives.

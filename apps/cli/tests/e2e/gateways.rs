@@ -44,8 +44,9 @@ async fn the_largest_requests_are_served_through_reorganizations_and_the_restart
     let (_, handles) = calculator.run(&constants).await.unwrap();
     calculator.read(&handles[..1]).await;
 
-    let asked: Vec<_> =
-        (0..40).map(|_| calculator.client.decrypt(&calculator.owner, &handles).timeout(PATIENCE)).collect();
+    let asked: Vec<_> = (0..40)
+        .map(|_| calculator.client.decrypt(&calculator.owner, &handles).via_ledger().timeout(PATIENCE))
+        .collect();
     let lookups: Vec<_> = asked.iter().map(|asked| Decryption::requestedAtCall { id: asked.id() }).collect();
     let upsets = async {
         for (fate, restarts) in [("drop", false), ("shuffle", false), ("drop", true)] {
@@ -102,8 +103,8 @@ async fn replies_have_the_fields_that_the_openapi_description_gives_them() {
     let get = async |path: &str| {
         http::client().get(format!("{url}{path}")).send().await.unwrap().json::<Value>().await.unwrap()
     };
-    let signed = calculator.client.decrypt(&calculator.owner, &handles).request().clone();
-    let call = json!({ "request": signed.request, "signature": signed.signature, "hedge": 0 });
+    let read = || calculator.client.decrypt(&calculator.owner, &handles);
+    let call = json!(read().via_ledger().call(0));
     let response = http::client().post(format!("{url}/v1/decrypt")).json(&call).send().await.unwrap();
     assert_eq!(response.headers()["access-control-allow-origin"], "*");
     let media_type = response.headers()["content-type"].to_str().unwrap().to_owned();
@@ -115,6 +116,7 @@ async fn replies_have_the_fields_that_the_openapi_description_gives_them() {
     assert!(api["paths"]["/v1/decrypt"]["post"]["responses"]["200"]["content"][&media_type].is_object());
     let replies = [
         ("DecryptCall", call),
+        ("DecryptCall", json!(read().call(0))),
         ("HandleStatus", get(&format!("/v1/handles/{}", handles[0])).await),
         ("Problem", get("/v1/handles/nonsense").await),
         ("Status", get("/v1/status").await),

@@ -18,7 +18,7 @@ use crate::support::{
     network::{TestNet, checkout},
 };
 
-async fn create(net: &Localnet, name: &str, arguments: Vec<u8>) -> Address {
+pub async fn create(net: &Localnet, name: &str, arguments: Vec<u8>) -> Address {
     let code = fs::read_to_string(checkout().join(format!("contracts/artifacts/{name}.bin"))).unwrap();
     deploy(net.funder(), [hex::decode(code).unwrap(), arguments].concat()).await.unwrap()
 }
@@ -31,7 +31,7 @@ async fn planted_copy(net: &Localnet, original: Address) -> Address {
 async fn rewired(net: &Localnet, executor: Address) -> Network {
     let mut network = Network::clone(net.network());
     let arguments = (executor, network.contracts.committees).abi_encode_params();
-    network.contracts.decryption = create(net, "Decryption", arguments).await;
+    network.contracts.decryption = create(net, "../released/b170554/Decryption", arguments).await;
     network.contracts.executor = executor;
     network
 }

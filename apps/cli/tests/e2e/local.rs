@@ -280,7 +280,7 @@ async fn up_keeps_settings_and_pace_that_it_is_not_told_to_change() {
     let read = |node: &str| fs::read_to_string(file(node)).unwrap();
     let edits = [
         ("gateway-00", "[gateway]", "[gateway]\ngas_per_s = 12345678"),
-        ("key-00", "[keynode]", "[keynode]\nwaiting_handles = 2000000"),
+        ("key-00", "[keynode]", "[keynode]\ngrants = 2000000"),
         ("key-01", "idle_ms = 60000", "idle_ms = 70000"),
         ("operator-00", "mode = \"cpu\"", "mode = \"wait\""),
     ];

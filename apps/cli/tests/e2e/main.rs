@@ -32,6 +32,7 @@ mod onlookers;
 mod pages;
 mod parties;
 mod payday;
+mod permits;
 #[allow(dead_code)]
 #[path = "../../../../crates/chain/tests/ledgers/proxy.rs"]
 mod proxy;
@@ -43,8 +44,10 @@ mod registrar;
 mod repeats;
 mod returning;
 mod slow_copy;
+mod spares;
 mod status;
 mod support;
+mod tables;
 mod tally;
 mod token;
 mod twins;

@@ -14,7 +14,8 @@ use veilpay_localnet::{NodePlan, Options, Role};
 use veilpay_node::{Peer, http};
 use veilpay_protocol::{
     Class,
-    stream::{MAX_MESSAGE_BYTES, Subscription, WantResults, WantShares},
+    shares::AskShares,
+    stream::{MAX_MESSAGE_BYTES, Subscription, WantResults},
     wire::{self, Call},
 };
 
@@ -31,7 +32,7 @@ fn paths(role: Role) -> &'static [&'static str] {
             wire::AskOperands::PATH,
             wire::AskHandle::PATH,
         ],
-        Role::Key => &[wire::Claim::PATH],
+        Role::Key => &[wire::Claim::PATH, AskShares::PATH],
         Role::Gateway => &["/v1/decrypt", "/v1/claims"],
         Role::Ledger => &["/"],
     }
@@ -52,8 +53,7 @@ async fn every_port_refuses_malformed_messages_and_payday_goes_on() {
         }
         match node.id.role {
             Role::Operator => send_bad_messages::<WantResults>(node, &mut rng).await,
-            Role::Key => send_bad_messages::<WantShares>(node, &mut rng).await,
-            Role::Gateway | Role::Ledger => {}
+            Role::Key | Role::Gateway | Role::Ledger => {}
         }
     }
 

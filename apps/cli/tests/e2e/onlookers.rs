@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use veilpay_chain::Tag;
 use veilpay_localnet::Options;
 use veilpay_node::http;
-use veilpay_payroll_client::abi::Contract::{executeCall, payCall};
+use veilpay_payroll_client::abi::Contract::{executeCall, payAndRequestFundingCall};
 
 use crate::support::{firm::TestFirm, network::TestNet, search::Search};
 
@@ -57,16 +57,21 @@ async fn the_ledger_shows_neither_a_bonus_of_zero_nor_that_two_runs_paid_one_fil
         for transaction in block["transactions"].as_array().unwrap() {
             let input: Bytes = serde_json::from_value(transaction["input"].clone()).unwrap();
             let step = executeCall::abi_decode(&input).map(|it| it.step.calls).unwrap_or_default();
-            calls.extend(step.iter().flat_map(|it| payCall::abi_decode(it)));
+            calls.extend(step.iter().flat_map(|it| payAndRequestFundingCall::abi_decode(it)));
         }
     }
     let [first, second] = &calls[..] else { panic!("{} batches for two runs", calls.len()) };
-    let bonuses: Vec<_> = first.payments.iter().chain(&second.payments).flat_map(|it| &it.inputs).collect();
-    assert_eq!(bonuses.len(), 2 * firm.people.len());
-    assert!(
-        bonuses.iter().all(|bonus| bonus.len() == bonuses[0].len()),
-        "the length of a bonus tells something"
-    );
+    // A bonus has four limbs, whatever it holds.
+    let limbs = 4 * firm.people.len() + first.request.widths.iter().map(|&it| usize::from(it)).sum::<usize>();
+    let bonuses = [&first.batch, &second.batch].map(|it| {
+        assert_eq!(it.accounts.len(), firm.people.len());
+        assert_eq!(
+            it.inputs.len(),
+            veilpay_cipher::batch_len(limbs),
+            "the length of a batch tells something"
+        );
+        &it.inputs
+    });
     let mut seen = BTreeSet::new();
     let is_fresh = bonuses.iter().flat_map(|bonus| bonus.chunks_exact(32)).all(|word| seen.insert(word));
     assert!(is_fresh, "a part of a bonus is encrypted without fresh randomness");

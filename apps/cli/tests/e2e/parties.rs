@@ -198,13 +198,13 @@ async fn replace_the_registrar(root: &Path, group: &ProcessGroup, ports: &mut Po
     says(&start("keynode-0/identity.key", &no_ledger), "not ready").await;
     tokio::join!(says(&first, "ready"), says(&next, unnamed));
 
-    let contract = network_file::read(&root.join("network.toml")).unwrap().registrar.unwrap();
+    let contract = network_file::read(&root.join("network.toml")).unwrap().contracts.executor;
     let key = identity_file::read(&root.join("deployer.key")).unwrap().address();
     let nominate =
         async |key, node| run(&format!("quota registrar {key} --key keynode-{node}/identity.key")).await;
     let is_named =
         async |node| nominate(key, node).await.json()["registrar"].as_str().unwrap().parse() == Ok(key);
-    nominate(contract, 0).await.failed(3, "the registrar's contract");
+    nominate(contract, 0).await.failed(3, "the contract that names the registrar");
     let by_the_first = format!("quota set {key} --capacity 9 --refill 0 --key registrar.key");
     let (set, by_one, by_two) = tokio::join!(run(&by_the_first), is_named(0), is_named(1));
     set.succeeded();

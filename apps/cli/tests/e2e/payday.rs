@@ -73,7 +73,7 @@ pub async fn play(net: &Localnet) -> TestFirm {
 async fn only_its_worker_opens_a_payslip(firm: &TestFirm) {
     let (owner, colleague) = (&firm.people[3], &firm.people[0]);
     // One amount of a payslip's list. The client has to find that list for itself.
-    let (net, paid_at) = ([owner.net_pay().await], owner.worker.record().await.unwrap().paidAt.to::<u64>());
+    let (net, paid_at) = ([owner.net_pay().await], owner.worker.posted_at().await.unwrap());
     let gross = [Handle(firm.employer.firm().run(1).await.unwrap().books[0])];
     for outsider in [&*colleague.identity, &Identity::generate(&mut rand::thread_rng())] {
         for secret in [net, gross] {

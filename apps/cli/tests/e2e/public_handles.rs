@@ -5,20 +5,23 @@ use std::{cell::Cell, sync::Arc, time::Duration};
 use alloy_primitives::{B256, U256, hex};
 use alloy_sol_types::{SolConstructor, sol};
 use futures::{StreamExt, future::join_all, stream};
-use serde_json::{Value, json};
+use serde_json::json;
 use veilpay_chain::{Sender, Tag, Tx};
 use veilpay_client::{AppCode, Client, Waiting};
 use veilpay_localnet::{Localnet, NodeId, Options, Registrar};
 use veilpay_node::{Peer, http};
 use veilpay_protocol::gateway::{DecryptCall, Problem, ProblemKind};
-use veilpay_protocol::stream::{Refused, Want};
+use veilpay_protocol::shares::{Refused, Warrant};
 use veilpay_protocol::{
     Address, Class, Handle, Identity, KeyNodeInfo, Operation, Request, Via, abi::Decryption,
 };
 
 use crate::key_nodes::BLOCKS_TO_FORGET;
 use crate::support::network::{PATIENCE, TestNet, eventually};
-use crate::support::{calculator::Calculator, shares::outcome};
+use crate::support::{
+    calculator::Calculator,
+    shares::{outcome, true_ask},
+};
 
 sol!(Tally, "../../contracts/artifacts/Tally.abi.json");
 
@@ -206,7 +209,7 @@ async fn a_claim_does_not_tell_whether_it_has_guessed_a_private_value() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_key_node_reads_no_old_block_for_a_shared_request_and_answers_only_one_that_the_ledger_took() {
+async fn a_key_node_that_has_restarted_answers_an_old_shared_request_only_if_the_ledger_took_it() {
     let net = TestNet::start(Options { gateways: 1, ..Options::small() }).await;
     let client = Client::connect(net.network().clone()).await.unwrap();
     let (_, private) = Calculator::deploy(&net).await.run(&[Operation::Constant(5)]).await.unwrap();
@@ -221,14 +224,14 @@ async fn a_key_node_reads_no_old_block_for_a_shared_request_and_answers_only_one
     net.start(NodeId::key(0)).unwrap();
     let peer = Peer::new(&net.network().key_nodes[0].url);
 
-    for (handle, block) in [(sum, block - 1), (sum, 0), (unasked, 0), (unasked, block), (private[0], block)] {
-        let refused = outcome(&peer, Class::Covered, Want::Shared { handle, block }).await;
-        assert_eq!(refused.err(), Some(Refused::NotAllowed), "{handle} in block {block}");
+    let ask = async |handle, block| {
+        let ask = true_ask(net.network(), Warrant::Ledger(Request::public(vec![handle]))).await;
+        outcome(&peer, Class::Covered, block, &ask).await
+    };
+    for (handle, block) in [(unasked, 0), (unasked, block), (private[0], block)] {
+        assert_eq!(ask(handle, block).await, Err(Refused::NotAllowed), "{handle} in block {block}");
     }
-    let answer = outcome(&peer, Class::Covered, Want::Shared { handle: sum, block }).await.unwrap();
-    assert_eq!((answer.block, answer.signer(net.network(), id)), (block, Some(0)));
-    let status = http::client().get(format!("{}/v1/status", net.network().key_nodes[0].url)).send();
-    assert_eq!(status.await.unwrap().json::<Value>().await.unwrap()["loaded"], 0);
+    assert!(ask(sum, block).await.unwrap().key.is_of(net.network(), 0));
     client.decrypt_public(&[sum]).timeout(PATIENCE).await.unwrap();
 }
 

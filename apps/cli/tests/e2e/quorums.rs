@@ -2,24 +2,23 @@
 
 use std::time::Duration;
 
-use futures::future::{join_all, select_all, try_join_all};
+use futures::future::join_all;
 use veilpay_chain::{Tag, Tx};
-use veilpay_cipher::{Combiner, SealingKey, Subject};
+use veilpay_cipher::{Combiner, SessionKey};
 use veilpay_client::Error;
 use veilpay_keynode::{Stats, Status};
 use veilpay_localnet::{Localnet, NodeId, Options};
 use veilpay_node::Peer;
 use veilpay_protocol::{
-    BatchId, Class, Fold, Handle, Operation, Request, RequestId, Tier,
+    BatchId, Class, Handle, Network, Operation, Request, Tier,
     abi::Decryption,
-    stream::{Refused, Want},
-    wire::Answer,
+    shares::{Acceptance, Refused, ShareAsk, Values, Warrant},
 };
 
 use crate::support::{
     calculator::Calculator,
     network::{PATIENCE, TestNet, eventually, full_size},
-    shares::outcome,
+    shares::{Answer, open, outcome, true_ask},
 };
 
 const SECRET: u64 = 271_828;
@@ -39,25 +38,24 @@ async fn thirteen_votes_accept_nothing_and_the_fourteenth_does() {
     })
     .await;
     keep_failing(&calculator, handles[0], |error| matches!(error, Error::Computing)).await;
-    let mut wants: Vec<_> = (0..13).map(|key_node| Box::pin(request.ask(&net, key_node))).collect();
-    let temptation = async {
-        eventually("every key node holds the request", async || {
-            stats(&net, 13).await.iter().all(|stats| stats.waiting_requests == 1).then_some(())
-        })
-        .await;
-        let_blocks_pass(&net, BLOCKS_OF_TEMPTATION).await;
-    };
-    tokio::select! {
-        (outcome, key_node, _) = select_all(&mut wants) => panic!("key node {key_node} says {outcome:?}"),
-        () = temptation => {}
+    let mut lenient = Network::clone(net.network());
+    lenient.operators.threshold = 13;
+    let thirteen = true_ask(&lenient, request.warrant.clone()).await;
+    let Acceptance::Votes(votes) = &thirteen.values.evidence else { unreachable!() };
+    let one_twice = Acceptance::Votes([&votes[..], &votes[..1]].concat());
+    let_blocks_pass(&net, BLOCKS_OF_TEMPTATION).await;
+    for evidence in [thirteen.values.evidence.clone(), one_twice, Acceptance::Listed] {
+        let ask = ShareAsk { values: Values { evidence, ..thirteen.values.clone() }, ..thirteen.clone() };
+        assert_eq!(request.ask(&net, &ask, 13).await, vec![Err(Refused::NotAccepted); 13]);
     }
+    assert!(stats(&net, 13).await.iter().all(|stats| stats.released == 0));
 
     let batch = BatchId::new(block, Tier::Covered);
     let root = net.rpc().root_of(net.network().contracts.checkpoints, batch, Tag::Latest).await.unwrap();
     assert!(root.is_zero(), "a checkpoint was recorded on 13 signatures");
 
     net.start(NodeId::operator(13)).unwrap();
-    try_join_all(wants).await.unwrap();
+    assert!(request.opens_to_secret(&net, &calculator, 13).await);
     assert_eq!(calculator.read(&handles).await, [SECRET.into()]);
     calculator.client.prove(handles[0], PATIENCE).await.unwrap();
 }
@@ -85,7 +83,6 @@ async fn eight_shares_open_nothing_and_the_ninth_does() {
 #[tokio::test(flavor = "multi_thread")]
 async fn with_five_key_nodes_down_a_backlog_causes_no_further_asks_and_is_all_answered_when_one_returns() {
     const BACKLOG: u64 = 200;
-    /// Longer than a stream may be silent, and than the first six reviews of a request at a gateway.
     const BLOCKS_OF_WAITING: u64 = 40;
     let options = Options { key_nodes: 13, key_threshold: 9, gateways: 3, block_ms: 500, ..Options::small() };
     let net = TestNet::start(options).await;
@@ -93,22 +90,26 @@ async fn with_five_key_nodes_down_a_backlog_causes_no_further_asks_and_is_all_an
     let (_, handles) = calculator.run(&[calculator.encrypt(SECRET, 4).await]).await.unwrap();
     (8..13).for_each(|index| net.kill(NodeId::key(index)));
 
-    let asked = async || stats(&net, 8).await.iter().map(|stats| stats.asked).collect::<Vec<_>>();
-    let once_by_each_gateway = [3 * BACKLOG; 8];
+    let at_most_once_by_each_gateway = async |count| {
+        let all = stats(&net, count).await;
+        assert!(all.iter().all(|stats| stats.asked <= 3 * BACKLOG), "{all:?}");
+    };
     let outage = async {
-        eventually("every gateway has asked for every request", async || {
-            asked().await.iter().all(|&asked| asked >= 3 * BACKLOG).then_some(())
-        })
-        .await;
+        for gateway in Peer::gateways(net.network()) {
+            eventually("every gateway has every request", async || {
+                let status = gateway.get("/v1/status", PATIENCE).await.unwrap();
+                let status: serde_json::Value = serde_json::from_slice(&status).unwrap();
+                (status["open_requests"].as_u64() >= Some(BACKLOG)).then_some(())
+            })
+            .await;
+        }
         let_blocks_pass(&net, BLOCKS_OF_WAITING).await;
-        assert_eq!(asked().await, once_by_each_gateway);
+        at_most_once_by_each_gateway(8).await;
         net.start(NodeId::key(8)).unwrap();
     };
     let (values, ()) = tokio::join!(join_all((0..BACKLOG).map(|_| calculator.read(&handles))), outage);
     assert!(values.iter().all(|values| *values == [SECRET.into()]));
-    assert_eq!(asked().await, once_by_each_gateway);
-    let all = stats(&net, 9).await;
-    assert!(all[..8].iter().all(|stats| stats.sealed == BACKLOG) && all[8].asked <= 3 * BACKLOG, "{all:?}");
+    at_most_once_by_each_gateway(9).await;
 }
 
 /// Of the first `count` key nodes.
@@ -141,41 +142,36 @@ async fn let_blocks_pass(net: &Localnet, count: u64) {
 
 /// A request that goes to the ledger and the key nodes with no gateway or client library between.
 struct DirectRequest {
-    id: RequestId,
+    warrant: Warrant,
     block: u64,
     handle: Handle,
-    key: SealingKey,
+    key: SessionKey,
 }
 
 impl DirectRequest {
     async fn submit(calculator: &Calculator, handle: Handle) -> Self {
-        let (network, key) = (calculator.client.network(), SealingKey::generate(&mut rand::thread_rng()));
+        let (network, key) = (calculator.client.network(), SessionKey::generate(&mut rand::thread_rng()));
         let (reader, public_key) = (calculator.owner.address(), key.public_key().into());
         let request = Request::new(reader, vec![handle], public_key, u64::MAX);
-        let id = request.id(network);
+        let warrant = Warrant::Ledger(request.clone());
         let submit =
             Decryption::submitCall { requests: vec![request.sign(network, &calculator.owner).to_abi()] };
         let pending = calculator.sender.send(Tx::call(network.contracts.decryption, &submit)).await.unwrap();
-        Self { id, block: pending.finalized().await.unwrap().block.number, handle, key }
+        Self { warrant, block: pending.finalized().await.unwrap().block.number, handle, key }
     }
 
-    async fn ask(&self, net: &Localnet, key_node: usize) -> Result<Answer, Refused> {
-        let want = Want::OnLedger { id: self.id, block: self.block };
-        outcome(&Peer::new(&net.network().key_nodes[key_node].url), Class::Covered, want).await
+    /// Of the first `count` key nodes.
+    async fn ask(&self, net: &Localnet, ask: &ShareAsk, count: usize) -> Vec<Result<Answer, Refused>> {
+        let key_nodes = Peer::key_nodes(net.network());
+        join_all(key_nodes[..count].iter().map(|peer| outcome(peer, Class::Covered, self.block, ask))).await
     }
 
     /// Gathers `count` valid shares, and combines them as if that were the threshold.
     async fn opens_to_secret(&self, net: &Localnet, calculator: &Calculator, count: usize) -> bool {
-        let answers = try_join_all((0..count).map(|key_node| self.ask(net, key_node))).await.unwrap();
-        let subjects =
-            [Subject::new(self.handle.0.0, &answers[0].ciphertexts[0], Fold::High.limbs_of(self.handle))
-                .unwrap()];
-        let shares: Vec<_> = (0..)
-            .zip(&answers)
-            .map(|(index, answer)| self.key.open_answer(&self.id, index, &answer.sealed).unwrap())
-            .collect();
+        let ask = true_ask(net.network(), self.warrant.clone()).await;
+        let answers: Vec<_> = self.ask(net, &ask, count).await.into_iter().map(Result::unwrap).collect();
         let combiner = Combiner::new(calculator.client.public_keys(), count).unwrap();
-        let plaintext = combiner.combine(&self.id, &subjects, &shares).unwrap().remove(0);
+        let plaintext = open(net.network(), &combiner, &self.key, &ask, &answers).unwrap().remove(0);
         plaintext.decode(self.handle.bound()).is_ok_and(|value| value == SECRET.into())
     }
 }

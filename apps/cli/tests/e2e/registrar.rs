@@ -2,6 +2,8 @@
 
 use std::{fs, path::Path};
 
+use alloy_sol_types::SolValue;
+use futures::future::join_all;
 use serde_json::{Value, json};
 use veilpay_chain::{Sender, Tag};
 use veilpay_client::{Bucket, HandleStage, Quotas};
@@ -12,6 +14,7 @@ use veilpay_protocol::{Address, BatchId, Operation, Tier, abi::Executor};
 use crate::first_release::as_released;
 use crate::{
     anvil::on_anvil,
+    impostors::create,
     support::{
         calculator::Calculator,
         command::{Ran, veilpay},
@@ -68,9 +71,38 @@ async fn a_requested_quota_is_final_when_the_command_ends() {
     assert_eq!(quota.unwrap().capacityMs, 600_000);
 }
 
+/// `veilpay deploy` of the third release named such a contract as the executor's registrar.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_acts_through_a_released_registrar_contract_until_the_key_nodes_replace_it_there() {
+    let net = TestNet::start(Options { registrar: Registrar::OnRequest, ..Options::small() }).await;
+    let (dir, contracts) = (net.plan().dir(), net.network().contracts);
+    let keys =
+        [keygen(dir, "first").await, keygen(dir, "next").await].map(|it| it.parse::<Address>().unwrap());
+    net.fund(&keys).await.unwrap();
+    let arguments = (contracts.committees, keys[0]).abi_encode_params();
+    let contract = create(&net, "../released/45467612/Registrar", arguments).await;
+    let nominate = async |key: Address| {
+        let line = |node| format!("quota registrar {key} --key key-0{node}/identity.key");
+        join_all((0..3).map(async |node| run(dir, &line(node)).await.succeeded())).await;
+    };
+    let set = async |seconds: u64, key: &str| {
+        run(dir, &format!("quota set {contract} --capacity {seconds} --refill 0 --key {key}.key")).await
+    };
+
+    nominate(contract).await;
+    set(1, "first").await.succeeded();
+    assert_eq!(quota_of(dir, contract).await["capacity_ms"], 1000);
+    nominate(keys[1]).await;
+    set(2, "first").await.failed(4, "the registrar is");
+    set(3, "next").await.succeeded();
+    assert_eq!(quota_of(dir, contract).await["capacity_ms"], 3000);
+    let named = net.rpc().call(contracts.executor, &Executor::registrarCall {}, Tag::Head).await;
+    assert_eq!(named.unwrap(), contract);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_key_that_can_never_be_the_registrars_ends_it_with_code_3() {
-    let net = TestNet::start(Options { registrar: Registrar::OnRequest, ..Options::small() }).await;
+    let net = TestNet::start(Options { registrar: Registrar::None, ..Options::small() }).await;
     let config = "network = 'network.toml'\nidentity = 'funder.key'\ndata = 'wrong'\nlisten = '127.0.0.1:0'";
     fs::write(net.plan().dir().join("wrong.toml"), config).unwrap();
     let ended = tokio::time::timeout(PATIENCE, veilpay(net.plan().dir(), "registrar --config wrong.toml"));

@@ -406,6 +406,15 @@ async fn start_behind_a_proxy(
     .await
 }
 
+/// Of nodes that get no receipts. That is twice their limit, so that they have long heard of it.
+async fn until_far_ahead(net: &TestNet) {
+    Calculator::deploy(net).await;
+    let rpc = Rpc::new(net.plan().direct_ledger_url()).unwrap();
+    let head = async || rpc.header(Tag::Latest).await.unwrap().number;
+    let stuck_at = head().await;
+    eventually("the ledger is far ahead", async || (head().await > stuck_at + 64).then_some(())).await;
+}
+
 /// Their endpoint still names each new block, so they know how far behind they are.
 async fn leave_behind(role: Role) -> TestNet {
     let is_failing = Arc::new(AtomicBool::new(false));
@@ -419,6 +428,10 @@ async fn leave_behind(role: Role) -> TestNet {
     veilpay(net.plan().dir(), "status --network network.toml").await.succeeded();
 
     is_failing.store(true, SeqCst);
+    // Until it is far behind, a key node rightly answers from the ledger's final state.
+    if role == Role::Key {
+        until_far_ahead(&net).await;
+    }
     read(6, A_WHILE / 3).await.unwrap_err();
     assert_status_comes_to_fail(&net).await;
     net
@@ -444,12 +457,7 @@ async fn key_nodes_that_are_over_32_blocks_behind_push_nothing_until_they_have_c
     firm.pay_and_check(1).await;
 
     is_failing.store(true, SeqCst);
-    Calculator::deploy(&net).await;
-    let rpc = Rpc::new(net.plan().direct_ledger_url()).unwrap();
-    let head = async || rpc.header(Tag::Latest).await.unwrap().number;
-    let stuck_at = head().await;
-    // Twice the limit, so that the key nodes have long heard of it.
-    eventually("the ledger is far ahead", async || (head().await > stuck_at + 64).then_some(())).await;
+    until_far_ahead(&net).await;
     // It rests on a permanent grant that they know of, so they need no new block to answer it.
     let mut payslip = Box::pin(firm.people[0].payslip());
     assert!(timeout(A_WHILE / 5, &mut payslip).await.is_err(), "the read ended");

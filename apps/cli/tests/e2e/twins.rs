@@ -7,15 +7,20 @@ use std::sync::{
 
 use alloy_primitives::hex;
 use serde_json::json;
+use veilpay_adversary::warrant_of;
 use veilpay_localnet::{NodeId, Options};
 use veilpay_node::{NodeConfig, Peer};
-use veilpay_protocol::stream::{Refused, Want};
+use veilpay_protocol::shares::Refused;
 use veilpay_protocol::{Class, Identity};
 
 use crate::{
     anvil::on_anvil,
     proxy::{self, Handling},
-    support::{firm::TestFirm, network::TestNet, shares::outcome},
+    support::{
+        firm::TestFirm,
+        network::TestNet,
+        shares::{outcome, true_ask},
+    },
 };
 
 #[tokio::test(flavor = "multi_thread")]
@@ -48,8 +53,8 @@ async fn a_grant_that_only_a_twin_of_the_final_block_holds_releases_nothing() {
 
     let key_node = Peer::new(&net.network().key_nodes[0].url);
     let ask = async |reader: &Identity| {
-        let want = Want::direct(firm.client.decrypt(reader, &handles).request().clone(), 0);
-        outcome(&key_node, Class::Covered, want).await.map(drop)
+        let ask = true_ask(net.network(), warrant_of(firm.client.decrypt(reader, &handles).call(0))).await;
+        outcome(&key_node, Class::Covered, 0, &ask).await.map(drop)
     };
     assert_eq!([ask(&worker).await, ask(&stranger).await], [Ok(()), Err(Refused::NotAllowed)]);
     assert!(from_twins.load(SeqCst) > 0, "no twin was asked");
@@ -65,8 +70,8 @@ async fn a_key_node_that_has_restarted_on_anvil_gets_both_verdicts_on_an_old_gra
         net.kill(NodeId::key(0));
         net.start(NodeId::key(0)).unwrap();
         net.wait_ready(NodeId::key(0)).await.unwrap();
-        let want = Want::direct(firm.client.decrypt(&worker, &handles).request().clone(), 0);
-        outcome(&Peer::new(&net.network().key_nodes[0].url), Class::Covered, want).await.unwrap();
+        let ask = true_ask(net.network(), warrant_of(firm.client.decrypt(&worker, &handles).call(0))).await;
+        outcome(&Peer::new(&net.network().key_nodes[0].url), Class::Covered, 0, &ask).await.unwrap();
     })
     .await;
 }

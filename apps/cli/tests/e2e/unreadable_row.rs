@@ -76,7 +76,7 @@ async fn an_operator_that_cannot_read_its_store_does_not_report_success() {
         |n| Operation::Constant(n).handle(network.chain_id, network.contracts.executor, app).unwrap();
     for first in (0..PROGRAMS * 256).step_by(1024) {
         let Ok((outbox, mut inbox)) = stranger.subscribe::<WantResults>(Class::Covered).await else { break };
-        let add = (first..first + 1024).map(handle).collect();
+        let add = (first..first + 1024).map(|n| vec![handle(n)]).collect();
         outbox.send(WantResults { add, ..WantResults::default() }).await;
         _ = tokio::time::timeout(Duration::from_secs(2), inbox.recv()).await;
     }

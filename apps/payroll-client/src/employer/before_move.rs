@@ -34,7 +34,11 @@ impl<H: Host> Employer<H> {
             let line = own.remove(&member.worker);
             lines.extend(match earlier.remove(&member.worker) {
                 Some(sums) => {
-                    let empty = YearLine { name: member.name, ..YearLine::empty(member.worker) };
+                    let empty = YearLine {
+                        name: member.name,
+                        number: member.number,
+                        ..YearLine::empty(member.worker)
+                    };
                     Some(line.unwrap_or(empty).with_earlier(sums))
                 }
                 None => line,

@@ -10,6 +10,7 @@ use crate::{
     Error, Funds, Host, Totals,
     abi::{Contract, Run},
     firm::{TRIES_UNDER_CHANGE, in_parallel},
+    grants::Cell,
 };
 
 const TERMS_PER_CALL: usize = 50;
@@ -23,10 +24,7 @@ impl<H: Host> Employer<H> {
     /// The treasury, and the part of it that is set aside for advances, as of one block.
     pub async fn funds(&self) -> Result<Funds, Error> {
         let (due, summary) = self.firm.due_and_summary().await?;
-        let open = async |handle: B256| match handle.is_zero() {
-            true => Ok(Micros(0)),
-            false => self.firm.open_list(summary.officers.reader, &[handle]).await.map(|it| Micros(it[0])),
-        };
+        let open = |handle| self.open_fund(summary.officers.reader, handle);
         let (treasury, set_aside) = futures::try_join!(open(summary.treasury), open(summary.reserved))?;
         let withdrawing = match due.withdrawal {
             Some(it) if self.firm.has_granted(summary.officers.reader, &[it.amount]).await? => {
@@ -37,12 +35,27 @@ impl<H: Host> Employer<H> {
         Ok(Funds { treasury, set_aside, withdrawing })
     }
 
+    /// The treasury, or another of the values that `showFunds` grants. One that is unset is zero.
+    pub(super) async fn open_fund(&self, reader: Address, handle: B256) -> Result<Micros, Error> {
+        if handle.is_zero() {
+            return Ok(Micros(0));
+        }
+        // A table's rule may name a former reader, or be pruned.
+        if Cell::of(handle).is_some() {
+            if let Some(values) = self.firm.open_if_granted(reader, &[handle]).await? {
+                return Ok(Micros(values[0]));
+            }
+            self.firm.send(Contract::showFundsCall {}).await?;
+        }
+        Ok(Micros(self.firm.open_list(reader, &[handle]).await?[0]))
+    }
+
     /// Grants the reader the amount of a withdrawal that has waited since the code of 0.2.0, which showed it to nobody.
     pub async fn show_withdrawal(&self) -> Result<(), Error> {
         if let Some(waiting) = self.firm.due().await?.withdrawal
             && !self.firm.has_granted(self.reader().await?, &[waiting.amount]).await?
         {
-            self.firm.send(Contract::showWithdrawalCall {}).await?;
+            self.firm.send(Contract::showFundsCall {}).await?;
         }
         Ok(())
     }
@@ -65,8 +78,8 @@ impl<H: Host> Employer<H> {
 
     /// A run's books.
     pub async fn totals(&self, run: u32) -> Result<Totals, Error> {
-        let (record, books) = self.books(run).await?;
-        self.firm.totals_of(run, &record, &self.firm.open_list(self.reader().await?, &books).await?).await
+        let (record, books) = self.open_books(run).await?;
+        self.firm.totals_of(run, &record, &books).await
     }
 
     /// What a dismissed worker owes, or `None` if it left no debt that is still open.
@@ -88,24 +101,30 @@ impl<H: Host> Employer<H> {
         terms: impl Iterator<Item = (Address, B256)>,
     ) -> Result<BTreeMap<B256, Cents>, Error> {
         let (terms, reader) = (Vec::from_iter(terms.filter(|(_, it)| !it.is_zero())), self.reader().await?);
-        let granted = self.firm.have_granted(reader, terms.iter().map(|&(_, it)| vec![it])).await?;
-        let hidden = terms.iter().zip(granted).filter(|(_, is_granted)| !is_granted).map(|(it, _)| it.0);
-        let hidden = Vec::from_iter(BTreeSet::from_iter(hidden));
+        let hidden = self.firm.hidden_terms(reader, &Vec::from_iter(terms.iter().map(|it| it.1))).await?;
+        let hidden = BTreeSet::from_iter(terms.iter().filter(|(_, it)| hidden.contains(it)).map(|it| it.0));
+        let hidden = Vec::from_iter(hidden);
         let show = |some: &[Address]| self.firm.send(Contract::showTermsCall { accounts: some.to_vec() });
         in_parallel(hidden.chunks(TERMS_PER_CALL).map(show)).await?;
         self.firm.open_terms(reader, terms.into_iter().map(|(_, it)| it)).await
     }
 
-    /// A run and the list of its books, which the present reader has been granted.
-    pub(super) async fn books(&self, run: u32) -> Result<(Run, Vec<B256>), Error> {
+    /// A run, and what its books hold. A reader that is new is first granted them.
+    pub(super) async fn open_books(&self, run: u32) -> Result<(Run, Vec<i128>), Error> {
         for _ in 0..TRIES_UNDER_CHANGE {
-            let record = self.firm.run(run).await?;
-            let books: Vec<_> = record.books.iter().copied().filter(|it| !it.is_zero()).collect();
-            if self.firm.has_granted(self.reader().await?, &books).await? {
+            let (record, reader) = futures::try_join!(self.firm.run(run), self.reader())?;
+            if let Some(books) = self.firm.open_if_granted(reader, &record.handles()).await? {
                 return Ok((record, books));
             }
             self.firm.send(Contract::showRunCall { run: U24::from(run) }).await?;
         }
         Err(Error::KeepsChanging)
+    }
+}
+
+impl Run {
+    /// Its books, as they are granted.
+    pub(super) fn handles(&self) -> Vec<B256> {
+        self.books.iter().copied().filter(|it| !it.is_zero()).collect()
     }
 }

@@ -61,8 +61,16 @@ impl<H: Host> Employer<H> {
                     let (salary, limit) =
                         (row.value.salary.unwrap_or(now.salary), row.value.limit.unwrap_or(now.limit));
                     let stranger = (!now.worker.isEmployed).then(|| "does not work for this firm".into());
-                    (row, stranger.or_else(|| excess(salary, limit, &firm.rates)))
+                    // A later cut would otherwise stop its payday.
+                    let least = row.value.raise.map_or(salary, |it| it.salary.min(salary));
+                    (row, stranger.or_else(|| excess(least, limit, &firm.rates)))
                 }))?)
+            }
+            Job::Roster(_) => {
+                for part in job.parts() {
+                    Box::pin(self.check(&part)).await?;
+                }
+                Ok(())
             }
             Job::Withdraw(withdrawal) => self.check_withdrawal(withdrawal).await,
             Job::Pay(payday) => self.check_payday(payday).await,

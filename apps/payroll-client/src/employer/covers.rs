@@ -3,43 +3,31 @@
 //! An advance is settled only while the salary covers it, and an approval holds only while the terms stay. So regular
 //! pay repays any that comes while it is on its way. Nothing is known of an itemised net, so its step checks.
 
-use std::collections::BTreeMap;
-
 use alloy_primitives::{Address, B256, Bytes};
-use alloy_sol_types::{SolCall, SolInterface};
 use veilpay_payroll_rules::Rate;
 
 use super::Employer;
-use crate::{
-    Amounts, Error, Host, Payday, Prepared,
-    abi::{Contract, Contract::ContractCalls as Call, Period, Posting::Payment},
-    bindings,
-    cover::Claim,
-    firm::in_parallel,
-};
+use crate::{Amounts, Error, Host, Payday, Prepared, abi::Period, bindings, cover::Claim, firm::in_parallel};
 
 impl<H: Host> Employer<H> {
-    /// The call with which a step of these itemised payments begins.
-    pub(super) fn cover_check(&self, period: &Period, payments: &[Payment]) -> Bytes {
-        let nets = payments.iter().map(|it| (it.account, self.net_handle(period, it.account, &it.inputs[0])));
-        let (accounts, pays) = nets.unzip();
-        Contract::checkCoversCall { accounts, pays }.abi_encode().into()
-    }
-
     /// Proves what each payment to a worker in debt covers, unless that is known, as it is after an ordinary advance.
-    pub(super) async fn cover_debts(
+    /// It also sums up any worker's payments of earlier code that are too many for a batch to replay.
+    pub(super) async fn ready_workers(
         &self,
         payday: &Payday,
         prepared: &Prepared,
         only: Option<Address>,
     ) -> Result<(), Error> {
-        let (firm, inputs, period) = (&self.firm, prepared.inputs(), payday.period.encode()?);
+        let (firm, listed, period) = (&self.firm, prepared.payments(), payday.period.encode()?);
         let (summary, accounts) = (firm.summary().await?, self.accounts(&payday.rows).await?);
         let (accounts, rows): (Vec<_>, Vec<_>) = (accounts.into_iter().zip(&payday.rows))
-            .filter(|(account, _)| inputs.contains_key(account) && only.is_none_or(|it| it == *account))
+            .filter(|(account, _)| listed.contains_key(account) && only.is_none_or(|it| it == *account))
             .unzip();
         let mut debtors: Vec<_> =
             firm.workers(&accounts).await?.into_iter().zip(accounts).zip(rows).collect();
+        for ((record, account), _) in &debtors {
+            firm.sum_up(*account, record.unsummed, firm.host.sender()).await?;
+        }
         debtors.retain(|((it, _), _)| it.worker.advances != 0);
         let terms = debtors
             .iter()
@@ -58,7 +46,7 @@ impl<H: Host> Employer<H> {
                     net: None,
                 },
                 Amounts::Items(items) => {
-                    let net = inputs[&account][0].clone();
+                    let net = listed[&account].net.clone();
                     let pay = (self.net_handle(&period, account, &net), items.net);
                     Claim { account, pay, limit, net_rate: Rate::WHOLE.0, net: Some((net, period.clone())) }
                 }
@@ -69,28 +57,12 @@ impl<H: Host> Employer<H> {
             .map(drop)
     }
 
-    fn net_handle(&self, period: &Period, account: Address, input: &Bytes) -> B256 {
+    pub(super) fn net_handle(&self, period: &Period, account: Address, input: &Bytes) -> B256 {
         bindings::handle(
             &self.firm.host.network(),
             self.firm.address(),
             bindings::pay(period, account),
             input,
         )
-    }
-}
-
-impl Prepared {
-    /// Those of each payment that it makes.
-    pub(super) fn inputs(&self) -> BTreeMap<Address, Vec<Bytes>> {
-        let payments = self.steps.iter().flat_map(|step| &step.calls).flat_map(payments_in);
-        payments.map(|payment| (payment.account, payment.inputs)).collect()
-    }
-}
-
-pub(super) fn payments_in(call: &Bytes) -> Vec<Payment> {
-    match Call::abi_decode(call) {
-        Ok(Call::pay(call)) => call.payments,
-        Ok(Call::payHeld(call)) => call.payments,
-        _ => Vec::new(),
     }
 }

@@ -10,14 +10,13 @@ use alloy_sol_types::SolCall;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use ts_rs::TS;
-use veilpay_payroll_rules::Cents;
+use veilpay_payroll_rules::{Cents, Roster};
 
 use super::{Employer, ProposalFile, ProposalState, ProposalStatus};
 use crate::{
-    Amounts, Check, Description, Error, Facts, Host, Job, Lines, Order, PayPeriod, PaymentId, Prepared,
-    Proposal, WorkerFacts,
-    abi::{Contract, Contract::ContractErrors as Refusal, Posting::Payment, Run},
-    bindings,
+    Amounts, Check, Description, Error, Facts, Host, Job, Lines, Names, Order, PayPeriod, PaymentId,
+    Prepared, Proposal, WorkerFacts,
+    abi::{Contract, Contract::ContractErrors as Refusal, Payment, Run},
     firm::in_parallel,
     job::Inputs,
     lineage::Lineage,
@@ -141,10 +140,10 @@ impl<H: Host> Employer<H> {
         let accounts = self.firm.resolve(&job.workers()).await?;
         let names = self.names_of(&accounts, &prepared.proposal).await?;
         let workers = accounts.iter().zip(names).zip(self.are_done(&job, &prepared).await?);
-        let workers = workers.map(|((account, name), is_done)| {
+        let workers = workers.map(|((account, names), is_done)| {
             let [salary, limit] =
                 grounds.terms.get(account).map_or([Cents(0); 2], |it| it.map(|it| cents[&it]));
-            WorkerFacts { is_done, name, salary, limit }
+            WorkerFacts { is_done, name: names.worker, number: names.number, salary, limit }
         });
         let facts = Facts { rates: self.firm.summary().await?.rates, workers: workers.collect(), reversed };
         // The version held before all this was read, too. So these are the terms under which the steps take effect.
@@ -177,7 +176,7 @@ impl<H: Host> Employer<H> {
         match job {
             // Pay does not change the terms, so only the steps themselves tell.
             Job::Pay(_) => {
-                let paid = prepared.inputs();
+                let paid = prepared.payments();
                 let are_done = Vec::from_iter(workers.iter().map(|it| !paid.contains_key(it)));
                 let has_all = are_done.iter().filter(|is_done| !**is_done).count() == paid.len();
                 has_all.then_some(are_done).ok_or(Error::OtherProposal)
@@ -186,6 +185,13 @@ impl<H: Host> Employer<H> {
                 let records = self.firm.workers(&workers).await?.into_iter();
                 Ok(records.map(|it| it.worker.isEmployed == matches!(job, Job::Hire { .. })).collect())
             }
+            Job::Roster(_) => {
+                let mut are_done = Vec::new();
+                for part in job.parts() {
+                    are_done.extend(Box::pin(self.are_done(&part, prepared)).await?);
+                }
+                Ok(are_done)
+            }
             _ => Ok(vec![false; workers.len()]),
         }
     }
@@ -193,12 +199,17 @@ impl<H: Host> Employer<H> {
     async fn grounds(&self, job: &Job, prepared: &Prepared) -> Result<Grounds, Error> {
         let (accounts, wanted): (Vec<_>, Vec<_>) = match job {
             Job::Pay(payday) if payday.period.off_cycle.is_none() => {
-                let regular = prepared.inputs().into_iter().filter(|(_, inputs)| inputs.len() == 1);
+                let regular = prepared.payments().into_iter().filter(|(_, it)| !it.is_itemised);
                 regular.map(|(account, _)| (account, [true, false])).unzip()
             }
-            Job::SetTerms(rows) => rows
+            Job::SetTerms(rows) | Job::Roster(Roster { changes: rows, .. }) => rows
                 .iter()
-                .map(|it| (it.worker, [it.value.salary.is_some(), it.value.limit.is_some()]))
+                .map(|it| {
+                    (
+                        it.worker,
+                        [it.value.salary.is_some() || it.value.raise.is_some(), it.value.limit.is_some()],
+                    )
+                })
                 .unzip(),
             &Job::Reverse { worker, payment, .. } => {
                 return Ok(Grounds {
@@ -217,23 +228,15 @@ impl<H: Host> Employer<H> {
     async fn reversed(
         &self,
         account: Address,
-        PaymentId { run, index }: PaymentId,
+        id @ PaymentId { run, index }: PaymentId,
     ) -> Result<Reversed, Error> {
         let firm = &self.firm;
         if run <= firm.summary().await?.fundedRuns.to() {
             return Err(Error::Refused(Refusal::NotDue((alloy_primitives::aliases::U24::from(run),).into())));
         }
-        let (inputs, run) = (firm.inputs_of(account, run, index).await?, firm.run(run).await?);
-        let entries = firm.view(Contract::entriesOfCall { account, year: run.year }).await?.entries;
-        let number = entries[usize::from(index)].salary;
-        let (network, sender) = (firm.host.network(), bindings::pay(&PayPeriod::of(&run).encode()?, account));
-        Ok(Reversed {
-            inputs: inputs.iter().map(|it| bindings::handle(&network, firm.address(), sender, it)).collect(),
-            payment: Payment { account, inputs, ..Payment::default() },
-            salary: firm.view(Contract::salaryAtCall { account, number }).await?,
-            index,
-            run,
-        })
+        let ((payment, inputs), standing, run) =
+            futures::try_join!(firm.resubmitted(account, id), firm.standing_of(account, id), firm.run(run))?;
+        Ok(Reversed { run, index, payment, inputs, salary: standing.salary })
     }
 
     /// Has `key` granted all of these. The approver can only pass on what it was granted itself.
@@ -285,9 +288,8 @@ impl<H: Host> Employer<H> {
     ) -> Result<(Vec<Address>, Option<&'a Reversed>), Error> {
         let terms = grounds.terms.iter().flat_map(|(&account, handles)| handles.map(|it| (account, it)));
         let terms = Vec::from_iter(terms.filter(|(_, it)| !it.is_zero()));
-        let granted = self.firm.have_granted(key, terms.iter().map(|&(_, it)| vec![it])).await?;
-        let mut accounts =
-            Vec::from_iter(terms.iter().zip(granted).filter(|(_, is)| !is).map(|(it, _)| it.0));
+        let hidden = self.firm.hidden_terms(key, &Vec::from_iter(terms.iter().map(|it| it.1))).await?;
+        let mut accounts = Vec::from_iter(terms.iter().filter(|(_, it)| hidden.contains(it)).map(|it| it.0));
         accounts.dedup();
         let lists = grounds.reversed.iter().flat_map(|it| [it.inputs.clone(), vec![it.salary]]);
         let granted = self.firm.have_granted(key, lists.filter(|it| !it[0].is_zero())).await?;
@@ -311,13 +313,13 @@ impl<H: Host> Employer<H> {
     }
 
     /// As the ledger has them. A wrong secret opens nothing, so the employer can withhold a name, but not forge one.
-    async fn names_of(&self, accounts: &[Address], on: &Proposal) -> Result<Vec<String>, Error> {
+    async fn names_of(&self, accounts: &[Address], on: &Proposal) -> Result<Vec<Names>, Error> {
         let profiles =
             self.firm.view_list(accounts, |accounts| Contract::profilesOfCall { accounts }).await?;
         let names = accounts.iter().zip(profiles).map(|(account, it)| match on.name_keys.get(account) {
             Some(&key) => Lineage::open(key, &it.text),
             None => on.keyring.firm.open_worker(*account, &it.text),
         });
-        Ok(names.map(|it| it.unwrap_or_default().1.worker).collect())
+        Ok(names.map(|it| it.unwrap_or_default().1).collect())
     }
 }

@@ -7,27 +7,15 @@ use veilpay_payroll_rules::Micros;
 
 use super::{
     Employer,
-    payees::{OpenedRun, Remittance},
+    payees::{DuePay, Payments},
 };
 use crate::{
-    Due, Error, Host, Opening,
-    abi::{Contract, Contract::ContractErrors as Refusal, Fundings::Witness, Run, Views::Summary},
-    bindings,
-    firm::{TRIES_UNDER_CHANGE, decode, events},
+    Due, Error, Host, Lines, PayPeriod, Plaintexts, Witnesses,
+    abi::{Contract, Contract::ContractErrors as Refusal, Run, Views::Summary},
+    bindings, checks_in,
+    firm::{TRIES_UNDER_CHANGE, decode},
     overtaken::unless_done,
-    witness::{Sum, Unit},
 };
-
-const GROSS: usize = 0;
-/// Where an itemised run's books have each payee's line.
-const PAYEE_LINES: [usize; 6] = [1, 2, 3, 4, 7, 8];
-
-/// That a treasury covers these runs.
-struct Proof {
-    basis: B256,
-    witnesses: Vec<Witness>,
-    runs: Vec<OpenedRun>,
-}
 
 impl<H: Host> Employer<H> {
     /// Proves that the treasury covers all that is due, which is then paid and can no longer be reversed. No prompt.
@@ -51,6 +39,26 @@ impl<H: Host> Employer<H> {
         Err(Error::KeepsChanging)
     }
 
+    /// Has the key nodes find that the [checks](checks_in) of a request are zero, and makes all that is due paid.
+    pub async fn finalize_funding(&self, checks: Vec<B256>) -> Result<(), Error> {
+        let call =
+            |it: &[_]| Contract::finalizeFundingCall { checks: checks.clone(), signatures: it.to_vec() };
+        match self.firm.send_attested(&checks, call).await {
+            Err(Error::ProofRejected) => self.refuse_bad_proofs().await.and(Err(Error::ProofRejected)),
+            sent => sent,
+        }
+    }
+
+    /// Fails if a payment is due whose batch had a bad proof. No funding can cover that.
+    pub(super) async fn refuse_bad_proofs(&self) -> Result<(), Error> {
+        let (lost, reader) =
+            futures::try_join!(self.firm.view_if_known(Contract::lostPaymentsCall {}), self.reader())?;
+        match self.open_fund(reader, lost.unwrap_or_default()).await? {
+            Micros(0) => Ok(()),
+            Micros(count) => Err(Error::BadProof(count as usize)),
+        }
+    }
+
     async fn fund_as_of(&self, summary: &Summary) -> Result<(), Error> {
         let is_done =
             |now: &Summary| now.fundedRuns >= summary.runs && !(summary.awaitsFunding && now.awaitsFunding);
@@ -58,124 +66,110 @@ impl<H: Host> Employer<H> {
             return Ok(());
         }
         let attempt = async {
-            self.finalize_funding(self.request(self.prove_funds(summary).await?, Remittance::ByCount).await?)
-                .await
+            let (witnesses, _) = self.prove_funds(summary).await?;
+            self.finalize_funding(self.request(summary.treasury, witnesses).await?).await
         };
         unless_done(attempt.await, async { Ok(is_done(&self.firm.summary().await?).then_some(())) }).await
     }
 
     /// Gives the checks, which are zero if the treasury covers all that is due.
     pub(super) async fn request_funding(&self, summary: &Summary) -> Result<Vec<B256>, Error> {
-        let proof = self.prove_funds(summary).await?;
-        let remittance = self.remittance(&proof.runs).await?;
-        self.request(proof, remittance).await
+        let (witnesses, due) = self.prove_funds(summary).await?;
+        self.request(summary.treasury, Witnesses { remittance: self.remittance(&due).await?, ..witnesses })
+            .await
     }
 
-    async fn prove_funds(&self, summary: &Summary) -> Result<Proof, Error> {
-        let basis = summary.treasury;
-        let open = async |handle: B256| match handle.is_zero() {
-            true => Ok(Sum::new(handle, &[])),
-            false => self.open_sums(summary, &[handle]).await.map(|sums| sums[0]),
-        };
-        let (treasury, reserved, runs) =
-            futures::try_join!(open(basis), open(summary.reserved), self.open_due_runs(summary))?;
-        let free = treasury - reserved;
-        if free.value() < 0 {
-            return Err(Error::TreasuryShort(Micros(-free.value())));
+    /// What the last batch of `planned` would show, and the treasury that they begin with. `None` if that funding could
+    /// pay anything else, or would fail. It is then asked for afterwards, where the reason is found and told.
+    pub(super) async fn funding_after(
+        &self,
+        planned: impl Future<Output = Result<Vec<DuePay>, Error>>,
+    ) -> Result<Option<(B256, Witnesses)>, Error> {
+        let ((due, summary), has_deposits) =
+            futures::try_join!(self.firm.due_and_summary(), self.has_deposits())?;
+        if has_deposits || !due.is_same(&Due::default()) {
+            return Ok(None);
         }
-        let reserved = reserved.has_grown().then_some((reserved, Unit::Micros));
-        let shown = [(free, Unit::Micros)].into_iter().chain(withheld(&runs)).chain(reserved);
-        let witnesses = try_join_all(shown.map(|(sum, unit)| self.witness(sum, unit))).await?;
-        Ok(Proof { basis, witnesses, runs })
-    }
-
-    async fn request(&self, proof: Proof, remittance: Remittance) -> Result<Vec<B256>, Error> {
-        let (firm, Proof { basis, mut witnesses, runs }) = (&self.firm, proof);
-        let due = withheld(&runs);
-        let logs = match remittance {
-            Remittance::ByCount => firm.send(Contract::requestFundingCall { basis, witnesses }).await?,
-            Remittance::Apart(lines) => {
-                let waiting = Vec::new();
-                firm.send(Contract::requestFundingInPartsCall {
-                    basis,
-                    witnesses,
-                    waiting,
-                    linesApart: lines,
-                })
-                .await?
-            }
-            Remittance::InSecret { regular, itemised } => {
-                let has_regular = runs.iter().any(|it| !it.run.isItemised);
-                let parts =
-                    Vec::from_iter(has_regular.then_some(regular).into_iter().chain(itemised).zip(&due));
-                let zeros = Vec::from_iter(parts.iter().map(|(_, (_, unit))| (0, unit.limbs())));
-                let mut waiting = firm.encrypt(bindings::firm(), zeros).await?;
-                // Of each sum's two parts, one is zero. So the carries are the same either way.
-                for index in (0..parts.len()).filter(|&it| parts[it].0) {
-                    std::mem::swap(&mut waiting[index], &mut witnesses[1 + index].value);
-                }
-                firm.send(Contract::requestFundingInPartsCall { basis, witnesses, waiting, linesApart: 0 })
-                    .await?
-            }
+        let (before, planned) = futures::try_join!(self.open_treasury(&summary), planned)?;
+        let cost: i128 = planned.iter().map(|it| it.totals.gross.0 + it.totals.reimbursement.0).sum();
+        let planned = if summary.token.is_zero() { Vec::new() } else { planned };
+        let after = Witnesses {
+            free: Micros(before.free.0 - cost),
+            remittance: self.remittance(&planned).await?,
+            ..withholding(before, &planned)
         };
-        let requested = events::<Contract::FundingRequested>(firm.address(), &logs).next();
-        Ok(requested.ok_or(Error::NotAFirm(firm.address()))?.checks)
+        Ok(after.values().is_ok().then_some((summary.treasury, after)))
     }
 
-    pub(super) async fn finalize_funding(&self, checks: Vec<B256>) -> Result<(), Error> {
+    async fn prove_funds(&self, summary: &Summary) -> Result<(Witnesses, Vec<DuePay>), Error> {
+        let (funds, due, ()) = futures::try_join!(
+            self.open_treasury(summary),
+            self.open_due_runs(summary),
+            self.refuse_bad_proofs()
+        )?;
+        let witnesses = withholding(funds, &due);
+        witnesses.values().map(|_| (witnesses, due))
+    }
+
+    async fn open_treasury(&self, summary: &Summary) -> Result<Witnesses, Error> {
+        let open = |handle| self.open_fund(summary.officers.reader, handle);
+        let (treasury, reserved) = futures::try_join!(open(summary.treasury), open(summary.reserved))?;
+        Ok(Witnesses {
+            free: Micros(treasury.0 - reserved.0),
+            reserved: Witnesses::has_grown(summary.reserved).then_some(reserved),
+            ..Witnesses::default()
+        })
+    }
+
+    async fn request(&self, basis: B256, witnesses: Witnesses) -> Result<Vec<B256>, Error> {
+        let (firm, (is_in_parts, lines_apart)) = (&self.firm, witnesses.remittance.encode());
+        let values = Plaintexts::new(firm.host.random(), bindings::firm(), witnesses.values()?);
+        let inputs = firm.host.encrypt_batch(firm.address(), values).await?;
         let call =
-            |it: &[_]| Contract::finalizeFundingCall { checks: checks.clone(), signatures: it.to_vec() };
-        self.firm.send_attested(&checks, call).await
-    }
-
-    async fn witness(&self, sum: Sum, unit: Unit) -> Result<Witness, Error> {
-        let values = sum.witness(unit, |limbs, bound| self.firm.host.carries(limbs, bound));
-        let mut carries = self.firm.encrypt(bindings::firm(), values.ok_or(Error::TooLarge)?).await?;
-        Ok(Witness { value: carries.pop().unwrap_or_default(), carries })
+            Contract::requestFundingCall { basis, inputs, isInParts: is_in_parts, linesApart: lines_apart };
+        let checks = checks_in(firm.address(), &firm.send(call).await?);
+        if checks.is_empty() { Err(Error::NotAFirm(firm.address())) } else { Ok(checks) }
     }
 
     /// None in a firm without a token, which credits no payee.
-    async fn open_due_runs(&self, summary: &Summary) -> Result<Vec<OpenedRun>, Error> {
+    async fn open_due_runs(&self, summary: &Summary) -> Result<Vec<DuePay>, Error> {
         if summary.token.is_zero() {
             return Ok(Vec::new());
         }
         let runs = (summary.fundedRuns.to::<u32>() + 1..).zip(self.due_books(summary).await?);
-        let runs = Vec::from_iter(runs.filter(|(_, (run, _))| run.payments != 0));
-        let opened = try_join_all(runs.iter().map(|(_, (_, books))| self.open_sums(summary, books))).await?;
-        Ok(runs
-            .into_iter()
-            .zip(opened)
-            .map(|((number, (run, _)), books)| OpenedRun { number, run, books })
-            .collect())
+        let due = runs.filter(|(_, (run, _))| run.payments != 0).map(|(number, (run, books))| DuePay {
+            is_itemised: run.isItemised,
+            is_off_cycle: PayPeriod::of(&run).off_cycle.is_some(),
+            count: run.payments as usize,
+            totals: Lines::new(&books[..6], &books[7..]),
+            payments: Payments::Booked(number, run.into()),
+        });
+        Ok(due.collect())
     }
 
     /// The contract checks only the treasury's handle. So one block must show these books beside it, or a replica that
     /// lags could have the proof publish a difference of two totals.
-    async fn due_books(&self, summary: &Summary) -> Result<Vec<(Run, Vec<B256>)>, Error> {
+    async fn due_books(&self, summary: &Summary) -> Result<Vec<(Run, Vec<i128>)>, Error> {
         let due = summary.fundedRuns.to::<u32>() + 1..=summary.runs.to();
-        let books = try_join_all(due.clone().map(|run| self.books(run))).await?;
+        let books = try_join_all(due.clone().map(|run| self.open_books(run))).await?;
         let runs = due.map(|run| Contract::runOfCall { number: U24::from(run) }.abi_encode());
         let calls = [Contract::summaryCall {}.abi_encode()].into_iter().chain(runs);
-        let outputs = self.firm.host.view(self.firm.address(), calls.map(Into::into).collect()).await?;
+        let outputs = self.firm.view_raw(calls.map(Into::into).collect()).await?;
         let mut is_same = decode::<Contract::summaryCall>(&outputs[0])?.treasury == summary.treasury;
         for (output, (run, _)) in outputs[1..].iter().zip(&books) {
             is_same &= decode::<Contract::runOfCall>(output)? == *run;
         }
         if is_same { Ok(books) } else { Err(Error::Refused(Refusal::StaleTreasury(Contract::StaleTreasury))) }
     }
-
-    async fn open_sums(&self, summary: &Summary, list: &[B256]) -> Result<Vec<Sum>, Error> {
-        let opened = self.firm.host.open(summary.officers.reader, list, Opening::Limbs).await?;
-        Ok(list.iter().zip(opened).map(|(&handle, it)| Sum::new(handle, &it.limbs)).collect())
-    }
 }
 
-/// The sums from which the payees are credited, in the contract's order.
-fn withheld(runs: &[OpenedRun]) -> Vec<(Sum, Unit)> {
-    let total = |is_itemised, line: usize, unit| {
-        let parts = runs.iter().filter(|it| it.run.isItemised == is_itemised).map(|it| it.books[line]);
-        parts.reduce(|sum, part| sum + part).map(|sum| (sum, unit))
+/// With the sums from which the payees are credited.
+fn withholding(funds: Witnesses, due: &[DuePay]) -> Witnesses {
+    let total = |is_itemised| {
+        due.iter()
+            .filter(|it| it.is_itemised == is_itemised)
+            .map(|it| it.totals)
+            .reduce(|sum, part| sum + part)
     };
-    let itemised = PAYEE_LINES.into_iter().filter_map(|line| total(true, line, Unit::Micros));
-    total(false, GROSS, Unit::Cents).into_iter().chain(itemised).collect()
+    Witnesses { regular: total(false).map(|it| it.gross), itemised: total(true), ..funds }
 }

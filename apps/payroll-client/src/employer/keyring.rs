@@ -66,8 +66,15 @@ impl<H: Host> Employer<H> {
                     .collect())
             }
             Job::SetTerms(rows) => {
-                let renamed = rows.iter().filter(|it| it.value.name.is_some());
+                let renamed = rows.iter().filter(|it| it.value.touches_profile());
                 self.firm.resolve(&Vec::from_iter(renamed.map(|it| it.worker))).await
+            }
+            Job::Roster(roster) => {
+                let changed =
+                    roster.changes.iter().filter(|it| it.value.touches_profile()).map(|it| it.worker);
+                self.firm
+                    .resolve(&Vec::from_iter(roster.hires.iter().map(|it| it.worker).chain(changed)))
+                    .await
             }
             Job::Pay(payday) if payday.rows.iter().any(|it| !it.value.note.is_empty()) => {
                 self.accounts(&payday.rows).await
@@ -131,7 +138,7 @@ impl<H: Host> Employer<H> {
         };
         let mut of_firm = Vec::new();
         if on.exposed.contains_key(&on.firm) {
-            let names = Names { firm: on.firm_name.clone(), worker: String::new() };
+            let names = Names::of_firm(on.firm_name.clone());
             of_firm.push(step(&[self.profile(on.firm, &names, true, on).await?]));
         }
         let workers = on.keyring.workers.iter().filter(|(account, _)| on.exposed.contains_key(*account));

@@ -4,7 +4,7 @@ use alloy_primitives::Address;
 
 use super::Employer;
 use crate::{
-    Error, Host, Wallet,
+    Error, Host, SpareOf, Wallet,
     abi::{Contract, Contract::ContractErrors as Refusal},
     means,
 };
@@ -79,7 +79,7 @@ impl<H: Host> Employer<H> {
     }
 
     /// Puts the host's actor in the place of the officer who named it, unless it is there. As the employer it reads with
-    /// `reader`, and gets the tokens that it was left.
+    /// `reader`, and gets the tokens that it was left. A [revived](crate::Revival) spare only announces that at first.
     pub async fn take_over(&self, reader: Address) -> Result<(), Error> {
         let (firm, actor) = (&self.firm, self.firm.host.actor());
         let offices = async || firm.summary().await.map(|it| [it.officers.employer, it.officers.approver]);
@@ -92,6 +92,7 @@ impl<H: Host> Employer<H> {
                 Err(Error::Refused(Refusal::NotTheSpare(_))) if offices().await?.contains(&actor) => {}
                 sent => sent?,
             }
+            self.firm.refuse_announced(SpareOf::Officer(officer)).await?;
         }
         while offices().await?[0] == actor
             && !firm.view_if_known(Contract::creditsToFetchCall {}).await?.unwrap_or_default().is_zero()

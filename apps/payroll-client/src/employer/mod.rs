@@ -5,6 +5,8 @@
 //! checks the ciphertexts against its own file by making them again.
 
 mod adoption;
+mod amounts;
+mod batches;
 mod batching;
 mod before_move;
 mod books;
@@ -12,7 +14,7 @@ mod checks;
 mod covers;
 mod examining;
 mod funding;
-mod hints;
+mod journal;
 mod keyring;
 mod keys;
 mod money;
@@ -25,6 +27,7 @@ mod releasing;
 mod reserves;
 mod reversed;
 mod reviews;
+mod roster;
 mod sending;
 mod standing;
 mod steps;
@@ -36,15 +39,15 @@ mod years;
 
 use std::collections::BTreeSet;
 
-use alloy_primitives::{Address, Bytes, aliases::U24};
+use alloy_primitives::{Address, B256, Bytes, aliases::U24};
 use alloy_sol_types::SolCall;
+pub use veilpay_payroll_rules::StaffMember;
 use veilpay_payroll_rules::sheet::{Row, SheetError};
 
 pub use self::{
     examining::{Contents, Examined},
     paying::Paid,
     proposals::ProposalFile,
-    register::StaffMember,
     releasing::Cost,
     standing::{Cancellation, ProposalState, ProposalStatus},
     submitting::Submitted,
@@ -52,7 +55,7 @@ pub use self::{
 };
 use crate::{
     Error, Firm, Founding, Host, Intent, Job, Message, Names, Prepared, Progress, Proposal, abi::Contract,
-    approval::Tree, bindings::Digest, keyring::Keyring, lineage::Lineage, message::PayrollOffice,
+    approval::Tree, bindings::RowId, keyring::Keyring, lineage::Lineage, message::PayrollOffice,
     overtaken::unless_done, secret::Secret,
 };
 
@@ -70,7 +73,9 @@ pub struct Sent {
     pub hires: usize,
     pub payments: usize,
     /// The payments that were found to be as a pay file says, whoever made them.
-    confirmed: BTreeSet<Digest>,
+    confirmed: BTreeSet<RowId>,
+    /// Those of the funding that its last batch has asked for, if it has.
+    checks: Vec<B256>,
 }
 
 impl<H: Host> Employer<H> {
@@ -154,6 +159,11 @@ impl<H: Host> Employer<H> {
         self.check(job).await?;
         self.vet(job).await?;
         proposal.evidence = self.evidence(job).await?;
+        if let Job::Pay(payday) = job {
+            proposal.carrying_gas = self.carrying_gas(payday).await?;
+            proposal.asks_for_funding =
+                !payday.is_held && summary.officers.approver.is_zero() && !host.only_reads();
+        }
         let keyring = self.keyring(job, &[secret]).await?;
         if profile.is_some() {
             proposal.exposed = self.exposed(&keyring).await?;
@@ -221,14 +231,15 @@ impl<H: Host> Employer<H> {
         };
         match job {
             Job::Pay(payday) => {
-                sent.confirmed =
-                    self.confirm(payday, self.digests_in(payday, prepared)?, prepared.steps()).await?;
+                sent.confirmed = self.confirm(payday, sent.confirmed, prepared.steps()).await?;
                 // Another clerk may have made some of the payments meanwhile, with no hold.
                 if payday.is_held && prepared.steps() != 0 && sent.payments != payday.rows.len() {
                     self.hold(payday, false).await.map_err(|it| it.after(prepared.steps()))?;
                 }
             }
-            Job::SetTerms(_) => self.trim_reserves().await.map_err(|it| it.after(prepared.steps()))?,
+            Job::SetTerms(_) | Job::Roster(_) => {
+                self.trim_reserves().await.map_err(|it| it.after(prepared.steps()))?
+            }
             Job::AdoptToken(_) => self.confirm_adoption().await?,
             _ => {}
         }
@@ -260,7 +271,7 @@ impl<H: Host> Employer<H> {
         let signature = self.firm.host.sign(officers.employer, &self.message(&prepared.proposal)).await?;
         if let Job::Pay(payday) = job {
             self.take_deposits().await?;
-            self.cover_debts(payday, prepared, None).await?;
+            self.ready_workers(payday, prepared, None).await?;
         }
         match self.send_steps(job, prepared, [signature, countersignature], report).await {
             Err(error) => Err(self.take_back(prepared, error).await),
@@ -394,6 +405,7 @@ impl Job {
                 | Withdraw(_)
                 | Hire { .. }
                 | SetTerms(_)
+                | Roster(_)
                 | Pay(_)
                 | Reverse { .. }
         )

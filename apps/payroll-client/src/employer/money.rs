@@ -159,7 +159,24 @@ impl<H: Host> Employer<H> {
     }
 
     async fn key_of(&self, withdrawal: &Withdrawal) -> Result<B256, Error> {
-        self.key_under(&self.own_profile().await?.0, |it| withdrawal.key(it)).await
+        let secrets = self.own_profile().await?.0;
+        let key_for = async |to| {
+            let key = self.key_under(&secrets, |it| Withdrawal { to, ..withdrawal.clone() }.key(it)).await?;
+            Ok((key, self.is_done(key).await?))
+        };
+        let used = match key_for(withdrawal.to).await {
+            Err(used @ Error::Refused(Refusal::ReferenceUsed(_))) => used,
+            found => return found.map(|(key, _)| key),
+        };
+        // The usual recipient is the employer, whose key may have changed since.
+        for to in self.depositors().await? {
+            match key_for(to).await {
+                Ok((_, true)) => return Err(Error::WithdrawnTo(to)),
+                Ok(_) | Err(Error::Refused(Refusal::ReferenceUsed(_))) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Err(used)
     }
 
     /// A reference keeps the key that it was used with. A new one takes the present secret, or a former officer could

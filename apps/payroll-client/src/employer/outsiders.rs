@@ -53,8 +53,11 @@ impl<H: Host> Employer<H> {
     }
 
     pub(super) async fn carries_of_runs(&self, runs: &[u32]) -> Result<Vec<Bytes>, Error> {
-        in_parallel(runs.iter().map(async |&run| self.carries(&self.books(run).await?.1, usize::MAX).await))
-            .await
+        in_parallel(
+            runs.iter()
+                .map(async |&run| self.carries(&self.open_books(run).await?.0.handles(), usize::MAX).await),
+        )
+        .await
     }
 
     pub(super) async fn carries_of_years(&self, year: u16, workers: &[Address]) -> Result<Vec<Bytes>, Error> {

@@ -1,39 +1,35 @@
 //! Keeping one worker's pay from a payee (`Payees.sol`). The contract counts payments, and cannot see lines of zero.
 
-use std::{array, collections::BTreeMap};
+use std::array;
 
 use alloy_primitives::Address;
 use jiff::{Timestamp, tz::TimeZone};
-use veilpay_payroll_rules::{Cents, WaitingTax};
+use veilpay_payroll_rules::WaitingTax;
 
 use super::Employer;
 use crate::{
-    Error, Firm, Host, Lines, PayPeriod,
+    Error, Firm, Host, Lines, PayPeriod, Remittance,
     abi::{Contract, Run},
-    witness::Sum,
+    witnesses::WITHHOLDINGS,
 };
 
 /// Nearly every run shows among so many of its payments that several workers have each line.
 const SAMPLE: usize = 4;
-/// A run's books have them after the gross.
-pub(super) const WITHHOLDINGS: usize = 4;
 
-/// A run that has payments due, with its books as the reader has opened them.
-pub(super) struct OpenedRun {
-    pub number: u32,
-    pub run: Run,
-    pub books: Vec<Sum>,
+/// The payments of one run that a funding will cover.
+pub(super) struct DuePay {
+    pub is_itemised: bool,
+    pub is_off_cycle: bool,
+    pub count: usize,
+    pub totals: Lines,
+    pub payments: Payments,
 }
 
-/// When the payees get their shares of a funding.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Remittance {
-    /// As the contract's count of the payments says.
-    ByCount,
-    /// The same, but these withholdings wait, which anyone can see. A bit for each.
-    Apart(u8),
-    /// These sums wait, in a funding that looks the same whichever do.
-    InSecret { regular: bool, itemised: [bool; WITHHOLDINGS] },
+pub(super) enum Payments {
+    /// The ledger has them, in the run with this number.
+    Booked(u32, Box<Run>),
+    /// They are about to be sent.
+    Planned(Vec<(Address, Lines)>),
 }
 
 /// From whom a line was withheld.
@@ -115,8 +111,8 @@ impl<H: Host> Firm<H> {
 
 impl<H: Host> Employer<H> {
     /// For all that is due in a firm with a token.
-    pub(super) async fn remittance(&self, due: &[OpenedRun]) -> Result<Remittance, Error> {
-        if due.iter().all(|it| it.run.payments < 2) {
+    pub(super) async fn remittance(&self, due: &[DuePay]) -> Result<Remittance, Error> {
+        if due.iter().all(|it| it.count < 2) {
             return Ok(Remittance::ByCount);
         }
         let (payees, summary) =
@@ -130,11 +126,11 @@ impl<H: Host> Employer<H> {
             array::from_fn(|line| if payees[line] == employer { Payers::Several } else { Payers::Nobody });
         let (mut regular, mut itemised) = (own, own);
         for it in due {
-            let of_kind = if it.run.isItemised { &mut itemised } else { &mut regular };
+            let of_kind = if it.is_itemised { &mut itemised } else { &mut regular };
             *of_kind = self.and_payers_of(it, *of_kind).await?;
         }
         // Zeros are common in off-cycle pay, so the ledger must not show whether it has any.
-        if !due.iter().any(|it| it.run.payments > 1 && it.run.offCycle.is_zero()) {
+        if !due.iter().any(|it| it.count > 1 && !it.is_off_cycle) {
             return Ok(Remittance::in_secret(regular, itemised));
         }
         let lines_waiting = self.firm.view(Contract::linesWaitingCall {}).await?;
@@ -142,46 +138,56 @@ impl<H: Host> Employer<H> {
     }
 
     /// The first payment that has a line tells: it has either all of the run's total, or only a part.
-    async fn and_payers_of(&self, due: &OpenedRun, known: PayersByLine) -> Result<PayersByLine, Error> {
-        let members = Vec::from_iter(self.firm.members().await?.iter().map(|it| it.account));
-        let standings = self.firm.standings(&PayPeriod::of(&due.run), &members).await?;
-        let payments =
-            members.into_iter().zip(&standings).filter(|(_, it)| it.entry.run.to::<u32>() == due.number);
-        let payments = Vec::from_iter(payments);
-        let (sample, rest) = payments.split_at(SAMPLE.min(payments.len()));
-
-        let total = |line: usize| due.books[1 + line].value();
-        let mut found = array::from_fn(|line| match total(line) == 0 || known[line] == Payers::Several {
+    async fn and_payers_of(&self, due: &DuePay, known: PayersByLine) -> Result<PayersByLine, Error> {
+        let totals = withheld(&due.totals);
+        let mut found = array::from_fn(|line| match totals[line] == 0 || known[line] == Payers::Several {
             true => Payers::Nobody,
             false => Payers::Unknown,
         });
+        let note = |found: &mut PayersByLine, account, lines: &Lines| {
+            for (line, own) in withheld(lines).into_iter().enumerate().filter(|(_, own)| *own != 0) {
+                found[line] = if own == totals[line] { Payers::One(account) } else { Payers::Several };
+            }
+        };
+        let (number, run) = match &due.payments {
+            Payments::Booked(number, run) => (*number, run),
+            Payments::Planned(all) => {
+                all.iter().for_each(|(account, lines)| note(&mut found, *account, lines));
+                return Ok(join(known, found));
+            }
+        };
+        let members = Vec::from_iter(self.firm.members().await?.iter().map(|it| it.account));
+        let standings = self.firm.standings(&PayPeriod::of(run), &members).await?;
+        let payments =
+            members.into_iter().zip(&standings).filter(|(_, it)| it.entry.run.to::<u32>() == number);
+        let payments = Vec::from_iter(payments);
+        let (sample, rest) = payments.split_at(SAMPLE.min(payments.len()));
         for some in [sample, rest] {
             if !found.contains(&Payers::Unknown) {
                 break;
             }
             // First, since it shows a new reader the salaries too.
-            let amounts = self.amounts_of(some.to_vec()).await?;
-            let opened =
-                Vec::from_iter(some.iter().copied().filter(|(_, it)| amounts.contains_key(&it.entry.inputs)));
-            let salaries = BTreeMap::from_iter(self.salaries_in(opened.clone()).await?);
-            let cents = self.open_terms(salaries.clone().into_iter()).await?;
+            let made = self.amounts_of(some.to_vec()).await?;
+            let opened = Vec::from_iter(some.iter().filter(|(_, it)| made.contains_key(&it.entry.inputs)));
+            let cents = self
+                .open_terms(
+                    Vec::from_iter(opened.iter().map(|(account, it)| (*account, it.salary))).into_iter(),
+                )
+                .await?;
             for (account, it) in opened {
-                let salary = match salaries.get(&account) {
-                    Some(salary) => cents[salary],
-                    None if it.entry.salary == 0 => Cents(0),
-                    None => continue,
-                };
-                let it = Lines::of(&amounts[&it.entry.inputs], salary, &due.run.rates);
-                for (line, own) in [it.federal, it.state, it.social, it.retirement].into_iter().enumerate() {
-                    if own.0 != 0 {
-                        found[line] =
-                            if own.0 == total(line) { Payers::One(account) } else { Payers::Several };
-                    }
-                }
+                note(
+                    &mut found,
+                    *account,
+                    &Lines::of(&made[&it.entry.inputs].amounts, cents[&it.salary], &run.rates),
+                );
             }
         }
         Ok(join(known, found))
     }
+}
+
+fn withheld(lines: &Lines) -> [i128; WITHHOLDINGS] {
+    [lines.federal, lines.state, lines.social, lines.retirement].map(|it| it.0)
 }
 
 fn join(some: PayersByLine, others: PayersByLine) -> PayersByLine {

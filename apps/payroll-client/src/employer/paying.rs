@@ -3,7 +3,7 @@
 //! The contract skips whoever has pay for the period, whatever that pay was. So it is checked here that each such
 //! worker got just what its row says, before anything is sent and again afterwards.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::Address;
 use serde::Serialize;
@@ -11,9 +11,9 @@ use veilpay_payroll_rules::sheet::SheetError;
 
 use super::{Employer, refuse};
 use crate::{
-    Error, Host, Job, Payday, Prepared, Progress,
-    abi::{Contract, Contract::ContractErrors as Refusal, Views::Standing},
-    bindings::{self, Digest},
+    Error, Host, Job, Payday, Progress,
+    abi::{Contract, Contract::ContractErrors as Refusal, Standing},
+    bindings::{RowId, row_id},
 };
 
 /// How many of a file's workers were still to be paid, and how many had been before.
@@ -53,6 +53,11 @@ impl<H: Host> Employer<H> {
         if period.offCycle.is_zero() && period.first < summary.firstDay {
             return Err(Error::Refused(Refusal::PaidByPredecessor((summary.firstDay,).into())));
         }
+        if payday.pay_date.is_some_and(|it| i32::from(it.year()) != i32::from(summary.year))
+            && self.paid_before(payday).await?.len() < payday.rows.len()
+        {
+            return Err(Error::Refused(Refusal::PayDateOutsideYear((summary.year,).into())));
+        }
         self.vet_reference(&payday.period).await?;
         let accounts = self.accounts(&payday.rows).await?;
         let workers = self.firm.workers(&accounts).await?;
@@ -61,24 +66,13 @@ impl<H: Host> Employer<H> {
         Ok(self.compare(payday, &accounts, &mut BTreeSet::new(), unpaid).await??)
     }
 
-    pub(super) fn digests_in(&self, payday: &Payday, prepared: &Prepared) -> Result<BTreeSet<Digest>, Error> {
-        let (network, period) = (self.firm.host.network(), payday.period.encode()?);
-        let digests = prepared.inputs().into_iter().map(|(account, inputs)| {
-            let handle = |input| {
-                bindings::handle(&network, self.firm.address(), bindings::pay(&period, account), input)
-            };
-            bindings::digest(&inputs.iter().map(handle).collect::<Vec<_>>())
-        });
-        Ok(digests.collect())
-    }
-
     /// Another clerk may have paid some of the file meanwhile, or reversed some of it. Gives all that is known to be right.
     pub(super) async fn confirm(
         &self,
         payday: &Payday,
-        mut known: BTreeSet<Digest>,
+        mut known: BTreeSet<RowId>,
         steps: usize,
-    ) -> Result<BTreeSet<Digest>, Error> {
+    ) -> Result<BTreeSet<RowId>, Error> {
         let comparison = async {
             let accounts = self.accounts(&payday.rows).await?;
             self.compare(payday, &accounts, &mut known, |_| Some("had its payment reversed".into())).await
@@ -91,28 +85,41 @@ impl<H: Host> Employer<H> {
         }
     }
 
-    /// Holds each row against what its worker has had. Payments with the digests in `own` are known to be right,
+    /// Holds each row against what its worker has had. The payments in `own` are known to be right,
     /// and those that prove right are added.
     async fn compare(
         &self,
         payday: &Payday,
         accounts: &[Address],
-        own: &mut BTreeSet<Digest>,
+        own: &mut BTreeSet<RowId>,
         unpaid: impl Fn(usize) -> Option<String>,
     ) -> Result<Result<(), SheetError>, Error> {
         let standings = self.firm.standings(&payday.period, accounts).await?;
+        let id = |it: &Standing| row_id(it.entry.inputs.as_slice());
         let others = accounts.iter().copied().zip(&standings);
-        let others = others.filter(|(_, it)| !it.entry.run.is_zero() && !own.contains(&it.entry.inputs));
+        let others = others.filter(|(_, it)| !it.entry.run.is_zero() && !own.contains(&id(it)));
         let paid = self.amounts_of(others.collect()).await?;
+        let runs = BTreeSet::from_iter(standings.iter().map(|it| it.entry.run).filter(|it| !it.is_zero()));
+        let runs = Vec::from_iter(runs.into_iter().filter(|_| payday.pay_date.is_some()));
+        let records = self.firm.view_each(runs.iter().map(|&number| Contract::runOfCall { number })).await?;
+        let dates = runs.into_iter().zip(records).filter_map(|(run, it)| Some((run, it.pay_date()?)));
+        let other_dates = BTreeMap::from_iter(dates.filter(|&(_, it)| Some(it) != payday.pay_date));
         let verdict = refuse(payday.rows.iter().zip(&standings).enumerate().map(
-            |(index, (row, Standing { daysPaid, entry, .. }))| {
+            |(index, (row, standing @ Standing { daysPaid, entry, .. }))| {
                 let reason = match paid.get(&entry.inputs) {
                     _ if *daysPaid == 0 => unpaid(index),
                     _ if entry.run.is_zero() => {
                         Some(format!("was paid for {daysPaid} of these days, in another period"))
                     }
-                    _ if own.contains(&entry.inputs) => None,
-                    Some(amounts) => (*amounts != row.value.amounts)
+                    _ if let Some(date) = other_dates.get(&entry.run) => {
+                        Some(format!("was paid in run {}, with the pay date {date}", entry.run))
+                    }
+                    _ if own.contains(&id(standing)) => None,
+                    Some(made) if made.is_lost => Some(format!(
+                        "has a payment in run {} whose proof the operators rejected. Reverse it, and pay again",
+                        entry.run
+                    )),
+                    Some(made) => (made.amounts != row.value.amounts)
                         .then(|| format!("was paid other amounts in run {}", entry.run)),
                     None => Some(format!(
                         "was paid in run {}, whose amounts this key can no longer read",
@@ -122,7 +129,7 @@ impl<H: Host> Employer<H> {
                 (row, reason)
             },
         ));
-        own.extend(standings.iter().map(|it| it.entry.inputs).filter(|_| verdict.is_ok()));
+        own.extend(standings.iter().map(id).filter(|_| verdict.is_ok()));
         Ok(verdict)
     }
 }

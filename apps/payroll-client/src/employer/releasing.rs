@@ -1,6 +1,6 @@
 //! Deciding what may be paid for good. A funding covers all that is due, so it must end no hold unasked.
 
-use alloy_primitives::aliases::U24;
+use alloy_primitives::{B256, aliases::U24};
 use alloy_sol_types::SolEvent;
 use serde::Serialize;
 use ts_rs::TS;
@@ -55,15 +55,14 @@ impl<H: Host> Employer<H> {
     pub async fn cost_of(&self, seen: &Due) -> Result<Cost, Error> {
         let (firm, reader) = (&self.firm, self.reader().await?);
         let runs = in_parallel(seen.runs.iter().map(async |it| {
-            let (_, books) = self.books(it.run).await?;
-            if books[0] != it.gross {
+            let (record, books) = self.open_books(it.run).await?;
+            if record.books[0] != it.gross {
                 return Err(Error::Refused(Refusal::StaleDues(Contract::StaleDues)));
             }
-            let books = firm.open_list(reader, &books).await?;
             let lines = Lines::new(&books[..6], &books[7..]);
             Ok(Micros(lines.gross.0 + lines.reimbursement.0))
         }));
-        let runs = runs.await?;
+        let (runs, ()) = futures::try_join!(runs, self.refuse_bad_proofs())?;
         let withdrawal = match seen.withdrawal {
             Some(it) if firm.has_granted(reader, &[it.amount]).await? => {
                 Some(Micros(firm.open_list(reader, &[it.amount]).await?[0]))
@@ -82,7 +81,7 @@ impl<H: Host> Employer<H> {
 
     pub(super) async fn release_as(&self, seen: &Due, asked: Asked) -> Result<(), Error> {
         let instead = async { Ok(self.is_paid(seen).await?.then_some(())) };
-        unless_done(self.try_release(seen, asked).await, instead).await?;
+        unless_done(self.try_release(seen, asked, &[]).await, instead).await?;
         self.after_release().await;
         Ok(())
     }
@@ -101,7 +100,8 @@ impl<H: Host> Employer<H> {
         }
     }
 
-    async fn try_release(&self, seen: &Due, asked: Asked) -> Result<(), Error> {
+    /// `requested` are the checks of a funding that the last batch has asked for, or none.
+    async fn try_release(&self, seen: &Due, asked: Asked, requested: &[B256]) -> Result<(), Error> {
         let firm = &self.firm;
         let is_approver = firm.summary().await?.officers.approver == firm.host.actor();
         self.take_deposits().await?;
@@ -113,6 +113,13 @@ impl<H: Host> Employer<H> {
         self.stop_in(&due, &dues, asked).await?.map_or(Ok(()), Err)?;
         if summary.fundedRuns == summary.runs && !summary.awaitsFunding {
             return self.free_reserves().await;
+        }
+        if !requested.is_empty() && dues.requestedAt != 0 && dues.heldRuns.is_empty() {
+            match self.finalize_funding(requested.to_vec()).await {
+                // Something has changed the treasury since, and the present request is another's.
+                Err(Error::Refused(Refusal::StaleTreasury(_))) => {}
+                finalized => return finalized,
+            }
         }
         // The proof comes first, so that a treasury which is short leaves the holds as they are.
         let checks = match (is_approver, dues.requestedAt) {
@@ -183,7 +190,7 @@ impl<H: Host> Employer<H> {
             // Whoever released them may have reversed some first.
             self.confirm(payday, sent.confirmed.clone(), sent.steps).await.map(|_| Some(()))
         };
-        unless_done(self.try_release(&position.due, Asked::File).await, instead).await?;
+        unless_done(self.try_release(&position.due, Asked::File, &sent.checks).await, instead).await?;
         self.after_release().await;
         Ok(true)
     }

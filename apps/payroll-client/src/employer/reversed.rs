@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 
 use alloy_primitives::{Address, U256};
-use alloy_sol_types::SolEvent;
 
 use super::Employer;
 use crate::{
-    Error, Host, PayPeriod, RegisterLine,
-    abi::{Contract, Views::Standing},
+    Error, Host, PayPeriod, PaymentId, RegisterLine,
+    abi::{Contract, Standing},
     firm::{events, in_parallel},
 };
 
@@ -18,7 +17,7 @@ impl<H: Host> Employer<H> {
         let mut payments = Vec::new();
         for (run, record) in self.firm.runs().await? {
             if PayPeriod::of(&record).is_same(period) {
-                payments.extend(self.reversed_in(run, record.year).await?);
+                payments.extend(self.reversed_in(run).await?);
             }
         }
         if payments.is_empty() {
@@ -29,22 +28,23 @@ impl<H: Host> Employer<H> {
     }
 
     /// Oldest first.
-    async fn reversed_in(&self, run: u32, year: u16) -> Result<Vec<(Address, Standing)>, Error> {
-        let firm = &self.firm;
-        let topics = vec![Some(Contract::Reversed::SIGNATURE_HASH), Some(U256::from(run).into())];
-        let blocks = firm.blocks_of(run).await?.into_iter().rev();
-        let logs =
-            in_parallel(blocks.map(async |it| Ok(firm.host.logs(it, firm.address(), topics.clone()).await?)))
-                .await?;
-        let reversals = Vec::from_iter(events::<Contract::Reversed>(
-            firm.address(),
-            logs.iter().flatten().map(|it| &it.log),
-        ));
-        let years = reversals.iter().map(|it| Contract::entriesOfCall { account: it.account, year });
-        let payments = reversals.iter().zip(firm.view_each(years).await?).map(|(it, year)| {
-            let entry = year.entries[usize::from(it.index)].clone();
-            (it.account, Standing { daysPaid: 0, entry, index: it.index })
-        });
-        Ok(payments.collect())
+    async fn reversed_in(&self, run: u32) -> Result<Vec<(Address, Standing)>, Error> {
+        let (firm, address) = (&self.firm, self.firm.address());
+        // Only a reversal lowers the run's count of payments.
+        let (mut blocks, mut before) = (Vec::new(), 0);
+        for (block, counts) in firm.bookings_of(run).await?.into_iter().rev() {
+            let falls = counts.into_iter().filter(|&count| count < std::mem::replace(&mut before, count));
+            blocks.extend((falls.count() != 0).then_some(block));
+        }
+        let topics = vec![None, Some(U256::from(run).into())];
+        let logs = blocks.into_iter().map(async |it| Ok(firm.host.logs(it, address, topics.clone()).await?));
+        let logs = Vec::from_iter(in_parallel(logs).await?.into_iter().flatten().map(|it| it.log));
+        let earlier = events::<Contract::Reversed>(address, &logs).map(|it| (it.account, it.index));
+        let rows = events::<Contract::Posted>(address, &logs).filter(|it| it.isReversal);
+        let reversals = earlier.chain(rows.map(|it| (it.account, it.index)));
+        in_parallel(reversals.map(async |(account, index)| {
+            Ok((account, firm.standing_of(account, PaymentId { run, index }).await?))
+        }))
+        .await
     }
 }

@@ -9,6 +9,7 @@ use super::{Employer, Sent};
 use crate::{
     Error, Host, HostError, Job, Prepared, Progress,
     abi::{Contract, Contract::ContractErrors as Refusal},
+    bindings, checks_in,
     firm::events,
 };
 
@@ -42,7 +43,11 @@ impl<H: Host> Employer<H> {
                 Ok(logs) => {
                     sent.steps += events::<Contract::StepDone>(firm, &logs).count();
                     sent.hires += events::<Contract::Hired>(firm, &logs).count();
-                    sent.payments += events::<Contract::Paid>(firm, &logs).count();
+                    for payment in events::<Contract::Posted>(firm, &logs).filter(|it| !it.isReversal) {
+                        sent.payments += 1;
+                        sent.confirmed.insert(bindings::row_id(payment.net.as_slice()));
+                    }
+                    sent.checks.extend(checks_in(firm, &logs));
                     progress.done += 1;
                     report(progress);
                 }
@@ -67,15 +72,13 @@ impl<H: Host> Employer<H> {
         data: Bytes,
         mut gas: Option<u64>,
     ) -> Result<Vec<Log>, Error> {
-        let is_proposed = !prepared.proposal.countersignature.is_empty();
-        let data = if is_proposed { self.with_hints(data).await? } else { data };
         let mut covered = BTreeSet::new();
         loop {
             match (
                 self.firm.host.send(self.firm.address(), data.clone(), gas).await.map_err(Error::from),
                 job,
             ) {
-                // The formula allows for no hint that has gone stale.
+                // The formula may fall short on a chain with other prices.
                 (Err(Error::Host(HostError::Reverted(reason))), _) if reason.is_empty() && gas.is_some() => {
                     gas = None
                 }
@@ -83,7 +86,7 @@ impl<H: Host> Employer<H> {
                 (Err(Error::Refused(Refusal::CoverMissing(it))), Job::Pay(payday))
                     if covered.insert(it.account) =>
                 {
-                    self.cover_debts(payday, prepared, Some(it.account)).await?
+                    self.ready_workers(payday, prepared, Some(it.account)).await?
                 }
                 (sent, _) => return sent,
             }

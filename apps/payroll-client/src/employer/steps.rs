@@ -1,4 +1,4 @@
-//! Turning a job into the calls that do what is left of it. Nothing here decrypts, or draws on chance.
+//! Turning a job into the calls that do what is left of it. A second approver makes them again, so they draw on no chance.
 
 use std::collections::BTreeSet;
 
@@ -8,15 +8,15 @@ use veilpay_payroll_rules::{Cents, sheet::Row};
 
 use super::{
     Employer,
-    batching::{ITEMISED, REGULAR, TERMS, TERMS_AND_PROFILE, WITH_CREDIT},
+    batching::{TERMS, TERMS_AND_PROFILE, WITH_CREDIT},
 };
 use crate::{
-    Error, Host, Job, Names, NewTerms, Payday, PaymentId, Proposal,
-    abi::{Contract, Officers, Period, Posting::Payment, Staffing},
+    Error, Host, Job, Names, NewTerms, PaymentId, Proposal,
+    abi::{Contract, Officers, Payment, Staffing},
     approval::Step,
     bindings::{self, plaintexts},
     firm::in_parallel,
-    job::{Inputs, amount},
+    job::amount,
 };
 
 impl Step {
@@ -24,8 +24,6 @@ impl Step {
     pub const DEPOSIT_LIMBS: u8 = 6;
     /// The most workers that one step hires without their names.
     pub const HIRES: usize = TERMS.workers;
-    /// The most regular payments that one step makes.
-    pub const PAYMENTS: usize = REGULAR.workers;
 
     /// Adds to the treasury, or replaces it.
     pub fn deposit(key: B256, cents: Bytes, is_whole: bool) -> Self {
@@ -37,26 +35,13 @@ impl Step {
         let gas = TERMS.gas(hires.len());
         Self::of(Contract::hireCall { hires, paidUntil: 0 }, gas)
     }
-
-    /// The same payments, under a hold. The two calls take the same arguments.
-    fn held(self) -> Self {
-        let calls =
-            self.calls.iter().map(|call| [&Contract::payHeldCall::SELECTOR, &call[4..]].concat().into());
-        Self { calls: calls.collect(), gas: self.gas }
-    }
-
-    /// Makes payments of one kind.
-    pub fn pay(period: Period, is_itemised: bool, label: u32, payments: Vec<Payment>) -> Self {
-        let gas = if is_itemised { ITEMISED } else { REGULAR }.gas(payments.len());
-        Self::of(Contract::payCall { period, isItemised: is_itemised, label, payments }, gas)
-    }
 }
 
 impl<H: Host> Employer<H> {
     pub(super) async fn steps(&self, job: &Job, on: &Proposal) -> Result<Vec<Step>, Error> {
         match job {
             Job::Name(name) => {
-                let names = Names { firm: name.clone(), worker: String::new() };
+                let names = Names::of_firm(name.clone());
                 let profile =
                     self.profile(self.firm.address(), &names, !self.has_secret().await?, on).await?;
                 Ok(vec![Step::of(Contract::setProfilesCall { profiles: vec![profile] }, None)])
@@ -76,10 +61,7 @@ impl<H: Host> Employer<H> {
                 {
                     let named = NewTerms { name: Some(value.name.clone()), ..NewTerms::default() };
                     if !it.worker.isEmployed {
-                        new.push((
-                            account,
-                            NewTerms { salary: Some(value.terms.salary), limit: value.terms.limit, ..named },
-                        ));
+                        new.push((account, value.terms_and_profile()));
                     } else if on.keyring.writes_to(account) && !value.name.is_empty() {
                         nameless.push((account, named));
                     }
@@ -108,6 +90,13 @@ impl<H: Host> Employer<H> {
                     Step::of(Contract::dismissCall { accounts: some.to_vec() }, TERMS.gas(some.len()))
                 };
                 Ok(staying.chunks(TERMS.within(on.step_gas)).map(step).collect())
+            }
+            Job::Roster(_) => {
+                let mut steps = Vec::new();
+                for part in job.parts() {
+                    steps.extend(Box::pin(self.steps(&part, on)).await?);
+                }
+                Ok(steps)
             }
             Job::AdoptToken(backing) => self.adoption_steps(*backing).await,
             Job::Pay(payday) => self.pay_steps(payday, on).await,
@@ -200,8 +189,9 @@ impl<H: Host> Employer<H> {
             let [salary, limit] =
                 [new.salary, new.limit].map(|it| it.and_then(|_| inputs.next()).unwrap_or_default());
             let mut profile = None;
-            if let Some(worker) = new.name.clone() {
-                let names = Names { firm: on.firm_name.clone(), worker };
+            let old = on.keyring.workers.get(&account).map(|(_, it)| it.clone()).unwrap_or_default();
+            let names = old.clone().after(on.firm_name.clone(), new);
+            if new.name.is_some() || new.touches_profile() && names != old {
                 profile = Some(self.profile(account, &names, stored.secret[0].is_zero(), on).await?);
             }
             Ok((Staffing::Terms { account, salary, limit }, profile))
@@ -236,42 +226,6 @@ impl<H: Host> Employer<H> {
         Ok(sealed.chunks(batching.within(on.step_gas)).map(step).collect())
     }
 
-    async fn pay_steps(&self, payday: &Payday, on: &Proposal) -> Result<Vec<Step>, Error> {
-        let (period, accounts) = (payday.period.encode()?, self.accounts(&payday.rows).await?);
-        let rows =
-            payday.rows.iter().zip(self.firm.standings(&payday.period, &accounts).await?).zip(accounts);
-        let due = rows.filter(|((_, standing), _)| standing.daysPaid == 0);
-        let (pays, accounts): (Vec<_>, Vec<_>) = due.map(|((row, _), account)| (&row.value, account)).unzip();
-        let has_credit = self.firm.workers(&accounts).await?.iter().any(|it| !it.worker.limit.is_zero());
-        // If anybody has a note, everybody gets one, so that the ledger does not show who.
-        let has_notes = payday.rows.iter().any(|row| !row.value.note.is_empty());
-
-        let due = pays.into_iter().zip(self.signed_hints(&accounts).await?).zip(accounts);
-        let payments = in_parallel(due.map(async |((pay, sums), account)| {
-            let inputs = self.seal(on, bindings::pay(&period, account), pay.amounts.inputs()?).await?;
-            let note = has_notes
-                .then(|| on.keyring.of_worker(account).present.seal(on.seed, &pay.note))
-                .transpose()?;
-            Ok(Payment { account, inputs, sums, note: note.unwrap_or_default() })
-        }));
-        let (regular, itemised): (Vec<_>, Vec<_>) =
-            payments.await?.into_iter().partition(|it| it.inputs.len() == 1);
-
-        let mut steps = Vec::new();
-        let of_regular = if has_credit { WITH_CREDIT } else { REGULAR };
-        for (payments, is_itemised, batching) in [(regular, false, of_regular), (itemised, true, ITEMISED)] {
-            let step =
-                |batch: &[Payment]| Step::pay(period.clone(), is_itemised, payday.label, batch.to_vec());
-            let sized = |batch: &[Payment]| {
-                let check = (is_itemised && has_credit).then(|| self.cover_check(&period, batch));
-                let step = if payday.is_held { step(batch).held() } else { step(batch) };
-                Step { calls: check.into_iter().chain(step.calls).collect(), gas: batching.gas(batch.len()) }
-            };
-            steps.extend(payments.chunks(batching.within(on.step_gas)).map(sized));
-        }
-        Ok(steps)
-    }
-
     async fn reversal_steps(
         &self,
         worker: Address,
@@ -284,12 +238,8 @@ impl<H: Host> Employer<H> {
         if let (_, true) = found.ok_or(Error::NoPayment(worker))? {
             return Ok(Vec::new());
         }
-        let payment = Payment {
-            account,
-            inputs: self.firm.inputs_of(account, id.run, id.index).await?,
-            sums: self.signed_hints(&[account]).await?.remove(0),
-            note: on.keyring.of_worker(account).present.seal(on.seed, &note)?,
-        };
+        let note = on.keyring.of_worker(account).present.seal(on.seed, &note)?;
+        let payment = Payment { note, ..self.firm.resubmitted(account, id).await?.0 };
         Ok(vec![Step::of(Contract::reverseCall { index: id.index, payment }, None)])
     }
 
@@ -299,6 +249,11 @@ impl<H: Host> Employer<H> {
         sender: Address,
         values: impl IntoIterator<Item = (u64, u8)>,
     ) -> Result<Vec<Bytes>, Error> {
-        Ok(self.firm.host.encrypt(self.firm.address(), plaintexts(on.seed, sender, values).collect()).await?)
+        let values = Vec::from_iter(plaintexts(on.seed, sender, values));
+        Ok(if values.is_empty() {
+            Vec::new()
+        } else {
+            self.firm.host.encrypt(self.firm.address(), values).await?
+        })
     }
 }

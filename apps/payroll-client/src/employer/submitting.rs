@@ -31,6 +31,11 @@ impl<H: Host> Employer<H> {
     ) -> Result<Submitted, Error> {
         let version = self.firm.summary().await?.termsVersion;
         let attempt = async {
+            if let Some(file) = &earlier
+                && self.has_set(job, file).await?
+            {
+                return Ok(Submitted::Sent(Sent::default()));
+            }
             let mut prepared = self.draft(job, earlier, reviewed).await?;
             if prepared.steps() == 0 && job.has_opposite() {
                 self.void_approvals().await?;

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use alloy_sol_types::SolInterface;
+use serde_json::json;
 use veilpay_payroll_rules::sheet::Row;
 
-use super::{Employer, Sent};
+use super::{Employer, ProposalFile, ProposalState, Sent};
 use crate::{
-    Error, Host, Job, NewTerms, Progress,
+    Error, Host, Job, NewTerms, Order, Progress,
     abi::{Contract, Contract::ContractCalls as Call},
 };
 
@@ -31,6 +32,22 @@ impl<H: Host> Employer<H> {
         match rest.steps() {
             0 if has_changed || !job.has_opposite() => self.send(job, &rest, report).await.map(Some),
             _ => Ok(None),
+        }
+    }
+
+    /// Whether `file` has carried this very job out, and all that it set still holds. Such a job has steps however often
+    /// it is prepared.
+    pub(super) async fn has_set(&self, job: &Job, file: &ProposalFile) -> Result<bool, Error> {
+        let is_setting = matches!(job, Job::Name(_) | Job::SetTerms(_) | Job::Call(_));
+        if !is_setting
+            || self.vet_firm(&file.outline()).is_err()
+            || self.status_of(file).await?.state != ProposalState::Sent
+        {
+            return Ok(false);
+        }
+        match self.open_proposal(file, None).await {
+            Err(Error::OtherProposal) => Ok(false),
+            opened => Ok(opened?.1 == json!(Order::Job(job.clone())) && self.is_in_force(job).await?),
         }
     }
 
@@ -70,6 +87,9 @@ impl<H: Host> Employer<H> {
             new.salary.is_none_or(|new| new == *salary)
                 && new.limit.is_none_or(|new| new == limit.unwrap_or_default())
                 && new.name.as_ref().is_none_or(|new| *new == it.name)
+                && new.number.as_ref().is_none_or(|new| *new == it.number)
+                && new.raise.or(it.raise.filter(|_| !new.ends_raise)) == it.raise
+                && new.dated.or(it.dated) == it.dated
         });
         Ok(alike.count() == rows.len())
     }

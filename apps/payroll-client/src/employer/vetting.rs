@@ -46,6 +46,12 @@ impl<H: Host> Employer<H> {
                     payday.rows.iter().map(|row| (row, is_dead_end(row.worker).then(|| DEAD_END.into()))),
                 )?)
             }
+            Job::Roster(_) => {
+                for part in job.parts() {
+                    Box::pin(self.vet(&part)).await?;
+                }
+                Ok(())
+            }
             Job::Withdraw(withdrawal) => self.firm.refuse_dead_ends(&[withdrawal.to]).await,
             Job::AdoptToken(backing) => self.firm.refuse_dead_ends(&backing.payees).await,
             Job::Call(call) => match Contract::setPayeesCall::abi_decode(call) {

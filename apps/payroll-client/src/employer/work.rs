@@ -19,15 +19,16 @@ pub struct Work {
 const INPUT: Work = Work { adds: 0, muls: 0, inputs: 1 };
 // `Recipe.sol`
 const REGULAR: Work = Work { adds: 21, muls: 5, inputs: 1 };
-const ITEMISED: Work = Work { adds: 32, muls: 8, inputs: 9 };
+const ITEMISED: Work = Work { adds: 33, muls: 8, inputs: 9 };
+const BATCH: Work = Work { adds: 2, muls: 1, inputs: 0 };
 // `Coverage.sol` and `Debts.sol`
 const COVER_AND_INSTALMENT: Work = Work { adds: 9, muls: 6, inputs: 4 };
 // `Backing.sol`. The second is for each step, which no ledger makes smaller than so many workers.
 const RESERVE: Work = Work { adds: 2, muls: 0, inputs: 0 };
 const RESERVES_CHARGED: Work = Work { adds: 4, muls: 1, inputs: 0 };
 const LEAST_PER_STEP: usize = 4;
-// `Fundings.sol`, with the most carries that a sum can take.
-const WITNESS: Work = Work { adds: 9, muls: 5, inputs: 5 };
+// `Requests.sol`. It is sent again if the last batch could not ask for the funding.
+const WITNESS: Work = Work { adds: 5, muls: 1, inputs: 2 };
 /// Taking deposits in, and working out the payees' shares.
 const SHARES: Work = Work { adds: 80, muls: 9, inputs: 0 };
 /// For each kind of run, the parts of its withholdings that wait for a sum of several workers.
@@ -58,6 +59,7 @@ impl<H: Host> Employer<H> {
     async fn own_work(&self, job: &Job) -> Result<Option<Work>, Error> {
         let rows = match job {
             Job::Hire { rows, .. } => rows,
+            Job::Roster(roster) => &roster.hires,
             Job::Pay(payday) => return self.work_of_payday(payday).await,
             _ => return Ok(None),
         };
@@ -87,6 +89,8 @@ impl<H: Host> Employer<H> {
             return Ok(None);
         }
         let mut debtors = Vec::from_iter(firm.workers(&accounts).await?.into_iter().zip(&are_itemised));
+        let own_nets =
+            debtors.iter().filter(|(it, is_itemised)| **is_itemised && !it.worker.limit.is_zero()).count();
         debtors.retain(|(it, _)| it.worker.advances != 0);
         let net_rate = firm.summary().await?.rates.net();
         let covers = Vec::from_iter(debtors.iter().map(|(it, _)| Contract::shareCoveredCall {
@@ -100,7 +104,9 @@ impl<H: Host> Employer<H> {
         });
         let itemised = are_itemised.iter().filter(|&&it| it).count();
         let work = Work::default().and(REGULAR, accounts.len() - itemised).and(ITEMISED, itemised);
-        let work = work.and(COVER_AND_INSTALMENT, unproved.count());
+        let batches =
+            [accounts.len() - itemised, itemised].map(|it| it.div_ceil(LEAST_PER_STEP)).iter().sum();
+        let work = work.and(BATCH, batches).and(INPUT, own_nets).and(COVER_AND_INSTALMENT, unproved.count());
         // A repayment may free a reserve.
         let work =
             work.and(RESERVE, debtors.len()).and(RESERVES_CHARGED, debtors.len().div_ceil(LEAST_PER_STEP));

@@ -17,7 +17,7 @@ const WORKERS_PER_CALL: usize = 8;
 
 impl YearLine {
     pub(crate) fn empty(worker: Address) -> Self {
-        Self { worker, name: String::new(), lines: Lines::default(), lacks: None }
+        Self { worker, name: String::new(), number: String::new(), lines: Lines::default(), lacks: None }
     }
 
     pub(crate) fn with_earlier(self, sums: Option<Withheld>) -> Self {
@@ -64,6 +64,7 @@ impl<H: Host> Employer<H> {
             Ok(YearLine {
                 worker: member.worker,
                 name: member.name,
+                number: member.number,
                 lines: Lines::before_repayment(&sums[..5], &extras),
                 lacks: None,
             })

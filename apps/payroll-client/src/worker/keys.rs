@@ -4,7 +4,7 @@ use alloy_primitives::{Address, Bytes, U256};
 
 use super::Worker;
 use crate::{
-    Error, Host, Message, Wallet,
+    Error, Host, Message, SpareOf, Wallet,
     abi::{self, Contract, Contract::ContractErrors as Refusal},
     handover::handover_rounds,
     message::PayrollReader,
@@ -76,6 +76,10 @@ impl<H: Host> Worker<H> {
         if tokens_follow == Some(false) {
             self.declare(now.owner, Holder::Helper).await?;
         }
+        // The contract takes only a change of spare for the owner's word.
+        if spare == Some(now.recovery) && self.firm.revival(SpareOf::Worker(self.account)).await?.is_some() {
+            self.set_keys(now.reader, None).await?;
+        }
         self.set_keys(now.reader, spare).await?;
         if tokens_follow == Some(true) {
             self.declare(now.owner, Holder::Worker).await?;
@@ -129,6 +133,7 @@ impl<H: Host> Worker<H> {
                 Err(Error::Refused(Refusal::NotTheWorker(_))) if self.record().await?.owner == spare => {}
                 sent => drop(sent?),
             }
+            firm.refuse_announced(SpareOf::Worker(account)).await?;
         }
         self.name_reader(reader).await?;
         let (token, mut left) = (firm.summary().await?.token, Vec::new());

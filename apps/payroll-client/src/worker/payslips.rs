@@ -4,7 +4,9 @@ mod order;
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use alloy_primitives::{B256, Bytes, aliases::U24};
+use alloy_primitives::{Address, B256, Bytes};
+use alloy_sol_types::SolCall;
+use futures::FutureExt;
 use veilpay_payroll_rules::Micros;
 
 use self::order::{Order, is_plainly_last, runs_of};
@@ -14,6 +16,8 @@ use crate::{
     abi::{self, Contract},
     bindings,
     firm::TRIES_UNDER_CHANGE,
+    grants::Cell,
+    history::{Latest, POSTINGS_PER_CALL},
 };
 
 /// The length of a regular payslip. An itemised one goes on with three extras, and their sums.
@@ -73,25 +77,41 @@ impl Placed {
 }
 
 impl<H: Host> Worker<H> {
+    /// The views that a payslip of `address` begins with: its latest, or else any of its latest year. A host that keeps
+    /// outputs can make them all in one round trip, even while it checks the firm.
+    pub fn payslip_views(address: Address, is_latest: bool) -> Vec<Bytes> {
+        let accounts = vec![address];
+        let own = [
+            Contract::summaryCall {}.abi_encode(),
+            Contract::doubtOfRecoveryCall { account: address }.abi_encode(),
+            Contract::accountsOfCall { owners: accounts.clone() }.abi_encode(),
+            Contract::keyChangesOfCall { accounts: accounts.clone() }.abi_encode(),
+            Contract::profilesOfCall { accounts }.abi_encode(),
+        ];
+        let [record, last] = Latest::calls(address, 1);
+        let year = (!is_latest).then(|| Latest::calls(address, POSTINGS_PER_CALL)[1].clone());
+        own.into_iter().map(Into::into).chain([record, last]).chain(year).collect()
+    }
+
     /// At least the `count` payments and reversals that were made last, if there are so many. They are in the order of
     /// the years to date, newest first, with each reversal ahead of its payment. The first is the newest of all.
     pub async fn postings(&self, count: usize) -> Result<Vec<Posting>, Error> {
         let (firm, account) = (&self.firm, self.account);
-        let worker = self.record().await?;
+        let ((last, _), summary) = futures::try_join!(firm.latest(account, 1, &[]), firm.summary())?;
         if count == 1
             && let Some(posting) =
-                firm.postings(account, 0, |found| !found.is_empty()).await?.into_iter().next()
-            && is_plainly_last(&posting, &worker, &firm.run(posting.run).await?, &firm.summary().await?)
+                firm.postings_from(&last, 0, |found| !found.is_empty()).await?.into_iter().next()
+            && is_plainly_last(&posting, &last, &firm.run_of(&posting).await?, &summary)
         {
             return Ok(vec![posting]);
         }
-        let year = worker.year;
+        let year = last.worker.year;
         let latest = Order::read(firm, account, year).await?;
         let has_newest = |found: &[Posting]| found.iter().any(|it| Some(it.id()) == latest.last());
         let is_enough = |found: &[Posting]| found.len() >= count && has_newest(found);
-        let postings = firm.postings_as_of(latest.as_of, account, 0, is_enough).await?;
+        let postings = firm.postings_from(&latest.latest, 0, is_enough).await?;
 
-        let runs = runs_of(firm, Vec::from_iter(postings.iter().map(|it| U24::from(it.run)))).await?;
+        let runs = runs_of(firm, &latest.latest, Vec::from_iter(postings.iter().map(|it| it.run))).await?;
         let (mut orders, mut ranked) = (BTreeMap::from([(year, latest)]), Vec::new());
         for (mut posting, abi::Run { year, .. }) in postings.into_iter().zip(runs) {
             let order = match orders.remove(&year) {
@@ -121,31 +141,57 @@ impl<H: Host> Worker<H> {
     /// Opens one of them. One that went to a former key is first granted anew, which takes transactions.
     pub async fn payslip(&self, posting: &Posting) -> Result<Payslip, Error> {
         let firm = &self.firm;
-        let (worker, run, summary) =
-            futures::try_join!(self.record(), firm.run(posting.run), firm.summary())?;
-        let Placed { posting, gained, lost } = &match is_plainly_last(posting, &worker, &run, &summary) {
-            true => Placed::as_made(posting),
-            false => self.place(posting, run.year).await?,
+        let key_changes = firm.view_if_known(Contract::keyChangesOfCall { accounts: vec![self.account] });
+        let ((latest, _), run, summary, key_changes) = futures::try_join!(
+            firm.latest(self.account, 1, &[]),
+            firm.run_of(posting),
+            firm.summary(),
+            key_changes
+        )?;
+        let worker = latest.worker.clone();
+        let placed = async {
+            match is_plainly_last(posting, &latest, &run, &summary) {
+                true => Ok(Placed::as_made(posting)),
+                false => self.place(posting, run.year).await,
+            }
         };
+        // A row is granted to the worker's reader of that time, so without a change there is nothing to look up.
+        let slip = async {
+            match Cell::of(posting.net()).is_some() && key_changes == Some(vec![0]) {
+                true => firm.open_list(worker.reader, &posting.payslip).await.map(Some),
+                false => self.slip(&worker, posting).await,
+            }
+        };
+        let (Placed { posting, gained, lost }, note, slip, extras, profile) = futures::try_join!(
+            placed,
+            firm.note_of(posting),
+            slip,
+            self.extras_before(&worker, posting, run.year).map(Ok),
+            firm.profile(worker.reader, self.account)
+        )?;
+        let (posting, gained, lost) = (&posting, &gained, &lost);
+        // A payslip that went to a former key does without them.
+        let extras = if slip.is_some() { extras? } else { None };
         let figures = async {
-            let (own, slip) = self.payment(&worker, posting, run.year).await?;
-            let mut sums = match self.sums_on(&worker, posting, slip, run.year).await? {
+            let own = self.own_figures(&worker, posting, slip.as_deref(), run.year).await?;
+            let mut sums = match self.sums_on(&worker, posting, slip.zip(extras), run.year).await? {
                 Some(sums) => sums,
                 None => self.sums_anew(&worker, posting, run.year).await?,
             };
             for it in gained {
-                sums = sums.plus(self.payment(&worker, it, run.year).await?.0);
+                sums = sums.plus(self.payment(&worker, it, run.year).await?);
             }
             for it in lost {
-                sums = sums.less(self.payment(&worker, it, run.year).await?.0);
+                sums = sums.less(self.payment(&worker, it, run.year).await?);
             }
-            Ok((own, sums))
+            Ok::<_, Error>((own, sums))
         };
-        let ((own, sums), profile) = futures::try_join!(figures, firm.profile(worker.reader, self.account))?;
+        let (own, sums) = figures.await?;
         let slip = Payslip {
-            note: profile.as_ref().and_then(|(secret, _)| secret.unseal(&posting.note)).unwrap_or_default(),
+            note: profile.as_ref().and_then(|(secret, _)| secret.unseal(&note)).unwrap_or_default(),
             names: profile.map(|(_, names)| names).unwrap_or_default(),
             period: PayPeriod::of(&run),
+            pay_date: run.pay_date(),
             year: run.year,
             is_due: posting.run > summary.fundedRuns.to(),
             is_reversal: posting.is_taken_back(),
@@ -167,11 +213,14 @@ impl<H: Host> Worker<H> {
         let is_last = |it: &Posting| it.sums() == sums;
         match firm.postings(account, 0, |found| found.iter().any(is_last)).await {
             Ok(postings) => {
-                if let Some(last) = postings.iter().find(|it| is_last(it))
-                    && let Some(sums) =
-                        self.sums_on(&worker, last, self.slip(&worker, last).await?, year).await?
-                {
-                    return Ok(sums.lines);
+                if let Some(last) = postings.iter().find(|it| is_last(it)) {
+                    let (slip, extras) = futures::try_join!(
+                        self.slip(&worker, last),
+                        self.extras_before(&worker, last, year)
+                    )?;
+                    if let Some(sums) = self.sums_on(&worker, last, slip.zip(extras), year).await? {
+                        return Ok(sums.lines);
+                    }
                 }
             }
             Err(Error::Host(HostError::Pruned)) => {}
@@ -186,7 +235,7 @@ impl<H: Host> Worker<H> {
         let [gained, lost] = order
             .displaced_by(posting.id())
             .map(|payments| Vec::from_iter(payments.iter().filter(|it| it.stands).map(|it| it.id)));
-        if order.as_of <= posting.as_of && gained.is_empty() && lost.is_empty() {
+        if order.latest.as_of <= posting.as_of && gained.is_empty() && lost.is_empty() {
             return Ok(Placed::as_made(posting));
         }
         let pick = |found: &[Posting]| {
@@ -197,7 +246,7 @@ impl<H: Host> Worker<H> {
                 found.iter().find(|it| (it.id(), it.is_reversal) == (posting.id(), posting.is_reversal));
             Some(Placed { posting: own?.clone(), gained: payments(&gained)?, lost: payments(&lost)? })
         };
-        let found = self.firm.postings_as_of(order.as_of, self.account, 0, |it| pick(it).is_some()).await?;
+        let found = self.firm.postings_from(&order.latest, 0, |it| pick(it).is_some()).await?;
         pick(&found).ok_or(Error::KeepsChanging)
     }
 
@@ -209,42 +258,46 @@ impl<H: Host> Worker<H> {
         }
     }
 
-    /// A posting's own figures, and its [`slip`](Self::slip).
-    async fn payment(
+    /// A posting's own figures.
+    async fn payment(&self, worker: &abi::Worker, posting: &Posting, year: u16) -> Result<Figures, Error> {
+        self.own_figures(worker, posting, self.slip(worker, posting).await?.as_deref(), year).await
+    }
+
+    /// The same, given its [`slip`](Self::slip).
+    async fn own_figures(
         &self,
         worker: &abi::Worker,
         posting: &Posting,
+        slip: Option<&[i128]>,
         year: u16,
-    ) -> Result<(Figures, Option<Vec<i128>>), Error> {
-        if let Some(slip) = self.slip(worker, posting).await? {
-            return Ok((Figures::of_payment(&own_lines(&slip)), Some(slip)));
+    ) -> Result<Figures, Error> {
+        let (firm, account, id) = (&self.firm, self.account, posting.id());
+        if let Some(slip) = slip {
+            return Ok(Figures::of_payment(&own_lines(slip)));
         }
-        let (lines, account, index) = (own_lines(&posting.payslip), self.account, posting.index);
-        if !self.firm.has_granted(worker.reader, &lines).await? {
-            let inputs = self.firm.inputs_of(account, posting.run, index).await?;
-            let payment = abi::Posting::Payment { account, inputs, sums: Vec::new(), note: Bytes::new() };
-            self.firm.send_as(worker.reader, Contract::reissueCall { year, index, payment }).await?;
+        // Only a payment's lines can be granted anew, and its reversal has the same amounts.
+        let paid = if posting.is_reversal { &firm.payment(account, id).await? } else { posting };
+        let lines = own_lines(&paid.payslip);
+        if !firm.has_granted(worker.reader, &lines).await? {
+            let (payment, _) = firm.resubmitted(account, id).await?;
+            firm.send_as(worker.reader, Contract::reissueCall { year, index: id.index, payment }).await?;
         }
-        Ok((Figures::of_payment(&self.firm.open_list(worker.reader, &lines).await?), None))
+        Ok(Figures::of_payment(&firm.open_list(worker.reader, &lines).await?))
     }
 
     /// The sums that a payslip was posted with, less what of them was reversed since. `None` if a former key has a part.
+    /// `opened` is its [`slip`](Self::slip), and the [extras](Self::extras_before) that it lacks.
     async fn sums_on(
         &self,
         worker: &abi::Worker,
         posting: &Posting,
-        slip: Option<Vec<i128>>,
+        opened: Option<(Vec<i128>, Vec<i128>)>,
         year: u16,
     ) -> Result<Option<Figures>, Error> {
-        let Some(slip) = slip else { return Ok(None) };
-        let extras = match slip.get(REGULAR + 3..) {
-            Some(extras) => Some(extras.to_vec()),
-            None => self.extras_before(worker, posting, year).await?,
-        };
-        let Some(extras) = extras else { return Ok(None) };
-        let mut sums = Figures::of_sums(&slip[6..14], &extras);
+        let Some((slip, extras)) = opened else { return Ok(None) };
+        let mut sums = Figures::of_sums(&slip[6..14], slip.get(REGULAR + 3..).unwrap_or(&extras));
         for reversal in &posting.undone {
-            sums = sums.less(self.payment(worker, reversal, year).await?.0);
+            sums = sums.less(self.payment(worker, reversal, year).await?);
         }
         Ok(Some(sums))
     }
@@ -269,7 +322,7 @@ impl<H: Host> Worker<H> {
             }
         }
         for it in later {
-            sums = sums.less(self.payment(worker, it, year).await?.0);
+            sums = sums.less(self.payment(worker, it, year).await?);
         }
         Ok(sums)
     }
@@ -289,7 +342,7 @@ impl<H: Host> Worker<H> {
         let mut later = Figures { balance: whole.lines.net, ..whole };
         for it in up_to_it(&postings).ok_or(HostError::Pruned)? {
             if !it.is_taken_back() {
-                later = later.less(self.payment(worker, &it, year).await?.0);
+                later = later.less(self.payment(worker, &it, year).await?);
             }
         }
         Ok(whole.less(later))
@@ -319,16 +372,16 @@ impl<H: Host> Worker<H> {
         posting: &Posting,
         year: u16,
     ) -> Result<Option<Vec<i128>>, Error> {
-        let now = self.firm.view(Contract::extrasOfCall { account: self.account, year }).await?;
-        if bindings::is_start(now[0]) {
+        let now = Contract::extrasOfCall { account: self.account, year };
+        if posting.payslip.len() > REGULAR || bindings::is_start(self.firm.view(now).await?[0]) {
             return Ok(Some(Vec::new()));
         }
         let find = |found: &[Posting]| {
             let mut earlier = found.iter().skip_while(|it| it.payslip != posting.payslip);
-            earlier.find(|it| it.payslip.len() > REGULAR).cloned()
+            earlier.find(|it| it.payslip.len() > REGULAR || it.index == 0 && !it.is_reversal).cloned()
         };
         match find(&self.firm.postings(self.account, 0, |found| find(found).is_some()).await?) {
-            Some(it) if self.firm.run(it.run).await?.year == year => {
+            Some(it) if it.payslip.len() > REGULAR => {
                 Ok(self.slip(worker, &it).await?.map(|mut slip| slip.split_off(REGULAR + 3)))
             }
             _ => Ok(Some(Vec::new())),

@@ -126,7 +126,7 @@ fn a_key_that_was_used_after_its_takeover_under_0_2_0_keeps_its_tokens() {
                     desk.use_anns_key(how).await;
                 }
                 desk.give_ann("aunt").await;
-                desk.world.release(Code::Present);
+                desk.world.upgrade();
                 let (held, left) = (desk.tokens_of("ann"), desk.fetch().await);
                 let wanted =
                     if is_after { (vec![desk.address_of("ann")], Micros(0)) } else { (Vec::new(), held) };
@@ -145,7 +145,7 @@ fn a_ledger_that_has_lost_its_logs_lets_a_spare_fetch_only_after_a_later_takeove
             if is_old {
                 desk.lose_anns_key_under_0_2_0().await;
             }
-            desk.world.release(Code::Present);
+            desk.world.upgrade();
             if !is_old {
                 desk.worker(&desk.party("ann")).await.unwrap().name_spare(Some(helper), None).await.unwrap();
                 desk.fetch().await;
@@ -182,9 +182,26 @@ fn the_first_note_after_the_release_has_a_secret_that_a_key_lost_before_it_never
         desk.pay_under_0_2_0(Job::Pay(payday(month(2027, 1), &desk.staff(), false))).await;
         desk.lose_anns_key_under_0_2_0().await;
         let known = secrets();
-        desk.world.release(Code::Present);
+        desk.world.upgrade();
         desk.must(Job::Pay(payday(month(2027, 2), &desk.staff(), false))).await;
         assert!(secrets()[0] != known[0] && secrets()[1] == known[1]);
+    })
+}
+
+#[test]
+fn a_spare_opens_a_payslip_that_0_2_0_gave_to_the_lost_key() {
+    block_on(async {
+        let desk = Desk::open(OLD).await;
+        desk.pay_under_0_2_0(Job::Pay(payday(month(2027, 1), &desk.staff(), false))).await;
+        let latest_of = async |name| {
+            let worker = desk.worker(&desk.party(name)).await.unwrap();
+            worker.payslip(&worker.postings(1).await.unwrap()[0]).await.unwrap()
+        };
+        let before = latest_of("ann").await;
+        desk.lose_anns_key_under_0_2_0().await;
+        desk.world.upgrade();
+        let after = latest_of("helper").await;
+        assert_eq!((after.lines, after.to_date), (before.lines, before.to_date));
     })
 }
 
@@ -196,7 +213,7 @@ fn a_deposit_that_the_first_employer_made_under_0_2_0_is_found_by_its_heir() {
         desk.top_up("boss").await;
         desk.deposit(dollars(50), &text).await;
         desk.must(desk.handover("heir", None).await).await;
-        desk.world.release(Code::Present);
+        desk.world.upgrade();
         let heir = desk.officer("heir").await;
         let (reference, others) = heir.deposit_reference(dollars(50), "wire-1").await.unwrap();
         assert_eq!(reference, text);
@@ -220,7 +237,7 @@ fn a_key_that_withdraws_from_its_own_firm_after_a_takeover_keeps_that() {
             let amount = dollars(800).into();
             if code == Code::Released {
                 own.withdraw_under_0_2_0(dollars(800), ann).await;
-                desk.world.release(Code::Present);
+                desk.world.upgrade();
             } else {
                 let reference = "profit".into();
                 own.must(Job::Withdraw(Withdrawal { amount, to: ann, reference, replaces: None })).await;
@@ -246,7 +263,7 @@ fn an_earlier_readers_tokens_move_unasked_only_if_the_logs_show_that_all_are_the
             if case == "shared" {
                 desk.other_firm("ann").await.withdraw_under_0_2_0(dollars(50), key).await;
             }
-            desk.world.release(Code::Present);
+            desk.world.upgrade();
             if case == "pruned" {
                 desk.world.prune();
             }
@@ -275,7 +292,7 @@ fn a_signers_own_key_keeps_what_0_2_0_paid_it_and_the_wallet_is_told() {
         let desk = Desk::open(Setup { has_wallets: true, ..OLD }).await;
         let key = desk.party("boss").reader();
         desk.withdraw_under_0_2_0(dollars(800), key).await;
-        desk.world.release(Code::Present);
+        desk.world.upgrade();
         let employer = desk.employer().await;
         employer.name_reader(key).await.unwrap();
         let left = employer.wallet(key).await.unwrap().unwrap().sign_in(&[]).await.unwrap();

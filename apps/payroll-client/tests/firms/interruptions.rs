@@ -74,8 +74,12 @@ async fn story(setup: Setup) -> Vec<(Desk, Action)> {
     let items =
         Items { net: dollars(2_000), federal: dollars(300), garnishment: dollars(50), ..Items::default() };
     itemised.rows.iter_mut().for_each(|it| it.value.amounts = Amounts::Items(items));
-    let terms =
-        NewTerms { salary: Some(dollars(6_000)), limit: Some(dollars(700)), name: Some("Anna".into()) };
+    let terms = NewTerms {
+        salary: Some(dollars(6_000)),
+        limit: Some(dollars(700)),
+        name: Some("Anna".into()),
+        ..NewTerms::default()
+    };
     let rates = Rates { federal: 1_000, state: 0, social: 700, retirement: 0 };
     let mut actions = vec![
         Action::Job(Job::Hire { rows: rows([desk.newcomer("cy", 2_000, Some(100))]), takes_back: false }),

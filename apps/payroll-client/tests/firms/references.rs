@@ -36,7 +36,7 @@ fn no_later_key_draws_one_again_and_each_can_draw_anew() {
         let desk = Desk::open(Setup { code: Code::Released, ..Setup::default() }).await;
         assert!(as_ann(&desk, "ann").await.advance(dollars(120), "bike").await.unwrap());
         hand_over_as_released(&desk, "ann", "spare").await;
-        desk.world.release(Code::Present);
+        desk.world.upgrade();
         let mut worker = as_ann(&desk, "spare").await;
 
         let mut used = "bike".to_owned();
@@ -60,7 +60,7 @@ fn the_key_that_drew_them_goes_on_with_any_reference_and_so_does_the_spare_that_
         for reference in ["bike", "bell"] {
             assert!(ann.advance(dollars(120), reference).await.unwrap());
         }
-        desk.world.release(Code::Present);
+        desk.world.upgrade();
         let spare = hand_over(&desk, "ann", "spare").await;
         assert!(!spare.advance(dollars(120), "bike").await.unwrap());
         assert!(spare.advance(dollars(120), "lamp").await.unwrap());
@@ -74,7 +74,7 @@ fn a_hired_key_that_has_its_worker_back_does_not_draw_again_what_its_spare_drew(
         hand_over_as_released(&desk, "ann", "spare").await;
         assert!(as_ann(&desk, "spare").await.advance(dollars(120), "bike").await.unwrap());
         hand_over_as_released(&desk, "spare", "ann").await;
-        desk.world.release(Code::Present);
+        desk.world.upgrade();
         let repeat = as_ann(&desk, "ann").await.advance(dollars(120), "bike").await;
         assert!(matches!(repeat, Err(Error::MayBeDrawn(_))), "{repeat:?}");
     })

@@ -9,7 +9,7 @@ use veilpay_payroll_client::{
 use crate::rig::{Desk, RATES, Setup, dollars, month, payday, rows};
 
 fn anns(desk: &Desk, salary: Option<u64>, limit: Option<u64>) -> Job {
-    let terms = NewTerms { salary: salary.map(dollars), limit: limit.map(dollars), name: None };
+    let terms = NewTerms { salary: salary.map(dollars), limit: limit.map(dollars), ..NewTerms::default() };
     Job::SetTerms(rows([(desk.address_of("ann"), terms)]))
 }
 

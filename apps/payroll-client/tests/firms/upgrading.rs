@@ -44,7 +44,7 @@ fn earlier_code_is_read_and_nothing_is_sent_to_it_until_the_release() {
             }
             assert_eq!((boss.sent(), ann.sent()), (0, 0));
 
-            desk.world.release(Code::Present);
+            desk.world.upgrade();
             desk.carry_out(&boss, &pay(2)).await.unwrap();
             assert_eq!(worker.collect().await.unwrap(), dollars(6_120).into());
         }
@@ -63,7 +63,7 @@ fn a_firm_that_got_its_approver_under_0_2_0_pays_and_only_its_officers_open_the_
                 has_moved: false,
             };
             let desk = Desk::open(setup).await;
-            desk.world.release(Code::Present);
+            desk.world.upgrade();
             desk.employer().await.name_reader(desk.party("boss").reader()).await.unwrap();
             let job = Job::Pay(payday(month(2027, 1), &desk.staff(), false));
             desk.carry_out(&desk.party("boss"), &job).await.unwrap();

@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// Pay is seldom later than this after its period.
-const MAX_ARREARS_DAYS: i32 = 45;
+pub(super) const MAX_ARREARS_DAYS: i32 = 45;
 
 pub(super) fn contradictions(
     lines: &[&Row<About>],
@@ -23,8 +23,11 @@ pub(super) fn contradictions(
         let first = readings(&row.value, &[Dated::Payday], period).iter().map(|it| it.first).min()?;
         (i32::from(first.year()) > year.into()).then(|| format!("is to be paid on {first}"))
     };
-    let late = about(lines, next_year, |lines| Finding::PaydayInLaterYear { year, lines });
-    let remark = |row: &Row<About>| of_line(&row.value, period, year, pays_salary);
+    // A run that has a pay date is judged by that.
+    let undated_year = margins.pay_date.is_none().then_some(year);
+    let late = undated_year
+        .and_then(|year| about(lines, next_year, |lines| Finding::PaydayInLaterYear { year, lines }));
+    let remark = |row: &Row<About>| of_line(&row.value, period, undated_year, pays_salary);
     let of_lines = about(lines, remark, |lines| Finding::OtherPeriod { lines });
     // A tab is often left as it was copied, so it counts only if nothing else names a period.
     let tab = Vec::from_iter(margins.tab.clone().map(|it| (1, it)));
@@ -40,7 +43,7 @@ fn readings(About { dates, .. }: &About, kinds: &[Dated], period: Period) -> Vec
     dates::of_cells(dates.iter().filter(|(it, _)| kinds.contains(it)).map(|(_, text)| &**text), period.first)
 }
 
-fn of_line(about: &About, period: Period, tax_year: u16, pays_salary: bool) -> Option<String> {
+fn of_line(about: &About, period: Period, tax_year: Option<u16>, pays_salary: bool) -> Option<String> {
     let is_other = |(dated, text): &&(Dated, Box<str>)| match (dated, text.parse::<i16>()) {
         (Dated::Year, Ok(year)) => !(period.first.year()..=period.last.year()).contains(&year),
         (Dated::Month, Ok(month @ 1..=12)) => {
@@ -66,11 +69,12 @@ fn of_line(about: &About, period: Period, tax_year: u16, pays_salary: bool) -> O
     let is_in_time = |it: &Period| {
         it.last >= period.first
             && (it.first - period.last).get_days() <= MAX_ARREARS_DAYS
-            && i32::from(it.last.year()) >= tax_year.into()
+            && tax_year.is_none_or(|year| i32::from(it.last.year()) >= year.into())
     };
     match unless(&[Dated::Period, Dated::Month], &is_period) {
         Some(days) if days.first == days.last => Some(format!("is listed for {}", days.first)),
         Some(days) => Some(format!("is listed for {days}")),
+        None if tax_year.is_none() => None,
         None => unless(&[Dated::Payday], &is_in_time).map(|it| format!("is to be paid on {}", it.first)),
     }
 }

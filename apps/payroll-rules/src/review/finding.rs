@@ -1,8 +1,7 @@
-//! What a review can find, how grave each thing is, and the words for it.
-
-use std::fmt;
+//! What a review can find, and how grave each thing is.
 
 use alloy_primitives::Address;
+use jiff::civil::Date;
 use serde::Serialize;
 use strum::{IntoStaticStr, VariantNames};
 use ts_rs::TS;
@@ -24,7 +23,7 @@ pub enum Severity {
 /// A line of the file that a finding is about.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Line {
-    /// Its number in the file, from 1.
+    /// Its number in the file, from 1. Zero for a worker who has no line.
     pub line: u64,
     /// The worker's address.
     pub worker: Address,
@@ -78,10 +77,44 @@ pub enum Finding {
     TextOutsideTable { lines: Vec<Problem> },
     /// Lines whose pay date lies after the firm's tax year.
     PaydayInLaterYear { year: u16, lines: Vec<Line> },
+    /// The run's pay date lies in another year than the firm's tax year.
+    PayDateOutsideYear { date: Date, year: u16 },
+    /// It lies before the period, or long after it.
+    UnusualPayDate { date: Date, period: Period },
+    /// Lines with another pay date than the run's.
+    OtherPayDate { date: Date, lines: Vec<Line> },
+    /// So many `workers` get other pay than for the last `period`. The lines are the largest changes.
+    ChangedSince { period: Period, before: Micros, after: Micros, workers: usize, lines: Vec<Line> },
     /// The reference differs only in capitals or in a leading zero from one that the firm has `used`.
     OtherSpelling { used: String },
+    /// Workers whom an earlier release paid under this reference, or under another spelling of it.
+    UnknownSpelling { lines: Vec<Line> },
     /// Workers who may have had this pay at another address.
     MaybePaidAtOtherAddress { lines: Vec<Line> },
+    /// Workers whose staff number has had this pay at another address.
+    PaidAtOtherAddress { lines: Vec<Line> },
+    /// Lines whose staff number is not their address's.
+    WrongNumber { lines: Vec<Line> },
+    /// Addresses that get the staff number of an earlier one.
+    NewAddress { lines: Vec<Line> },
+    /// Workers whose staff number changes.
+    OtherNumber { lines: Vec<Line> },
+    /// Workers who get their first staff number.
+    NewNumber { lines: Vec<Line> },
+    /// Raises that this period is the first to pay.
+    RaisesDue { lines: Vec<Line> },
+    /// Raises from a day after the period's first.
+    RaiseWithinPeriod { lines: Vec<Line> },
+    /// Salaries that were set for a later period.
+    LaterSalary { lines: Vec<Line> },
+    /// Raises that wait, and that other terms would end.
+    RaiseLost { lines: Vec<Line> },
+    /// New salaries from a day that was paid already.
+    Backdated { lines: Vec<Line> },
+    /// Leavers who are not yet paid up to their last day.
+    LeavesLater { lines: Vec<Line> },
+    /// Staff whom a roster does not list.
+    NotInRoster { workers: Vec<Address> },
     /// Staff who are not in the file, and have no pay for these days.
     StaffLeftOut { workers: Vec<Address> },
     /// Staff whom the period before has missed.
@@ -154,6 +187,10 @@ impl Finding {
             | Self::PaidOtherSalary { .. }
             | Self::UnreadColumns { .. }
             | Self::OtherSpelling { .. }
+            | Self::UnknownSpelling { .. }
+            | Self::PaidAtOtherAddress { .. }
+            | Self::WrongNumber { .. }
+            | Self::PayDateOutsideYear { .. }
             | Self::PaydayInLaterYear { .. }
             | Self::PayInUnusedColumns { .. } => Severity::Refusal,
             Self::TreasuryShort { .. }
@@ -178,6 +215,14 @@ impl Finding {
             | Self::UnusualCut { .. }
             | Self::Leavers { .. }
             | Self::NoChecksum { .. }
+            | Self::NewAddress { .. }
+            | Self::OtherNumber { .. }
+            | Self::RaiseWithinPeriod { .. }
+            | Self::LaterSalary { .. }
+            | Self::RaiseLost { .. }
+            | Self::Backdated { .. }
+            | Self::UnusualPayDate { .. }
+            | Self::OtherPayDate { .. }
             | Self::MaybeMisread { .. }
             | Self::OtherPeriodInTitle { .. }
             | Self::UnusualAmount { .. } => Severity::Doubt,
@@ -186,6 +231,11 @@ impl Finding {
             | Self::UnusedColumns { .. }
             | Self::NewLimit { .. }
             | Self::NewName { .. }
+            | Self::NewNumber { .. }
+            | Self::RaisesDue { .. }
+            | Self::ChangedSince { .. }
+            | Self::LeavesLater { .. }
+            | Self::NotInRoster { .. }
             | Self::IgnoredColumns { .. }
             | Self::UnreadText { .. }
             | Self::UnpaidBefore { .. }
@@ -222,11 +272,28 @@ impl Finding {
             | Self::NewLimit { lines }
             | Self::NewName { lines }
             | Self::NoChecksum { lines }
+            | Self::UnknownSpelling { lines }
+            | Self::PaidAtOtherAddress { lines }
+            | Self::WrongNumber { lines }
+            | Self::NewAddress { lines }
+            | Self::OtherNumber { lines }
+            | Self::NewNumber { lines }
+            | Self::RaisesDue { lines }
+            | Self::OtherPayDate { lines, .. }
+            | Self::ChangedSince { lines, .. }
+            | Self::RaiseWithinPeriod { lines }
+            | Self::LaterSalary { lines }
+            | Self::RaiseLost { lines }
+            | Self::Backdated { lines }
+            | Self::LeavesLater { lines }
             | Self::PaydayInLaterYear { lines, .. }
             | Self::MaybePaidAtOtherAddress { lines }
             | Self::ZeroSalary { lines } => lines
                 .iter()
-                .map(|Line { line, worker, remark }| format!("line {line}: {worker} {remark}"))
+                .map(|Line { line, worker, remark }| match line {
+                    0 => format!("{worker} {remark}"),
+                    _ => format!("line {line}: {worker} {remark}"),
+                })
                 .collect(),
             Self::MaybeMisread { lines }
             | Self::OtherPeriodInTitle { lines }
@@ -235,12 +302,14 @@ impl Finding {
             | Self::UnreadText { lines } => {
                 lines.iter().map(|Problem { line, reason }| format!("line {line}: {reason}")).collect()
             }
-            Self::StaffLeftOut { workers } | Self::UnpaidBefore { workers, .. } => {
-                workers.iter().map(Address::to_string).collect()
-            }
+            Self::StaffLeftOut { workers }
+            | Self::NotInRoster { workers }
+            | Self::UnpaidBefore { workers, .. } => workers.iter().map(Address::to_string).collect(),
             Self::YearNotStarted { .. }
             | Self::DaysSkipped { .. }
             | Self::NotOpened
+            | Self::PayDateOutsideYear { .. }
+            | Self::UnusualPayDate { .. }
             | Self::OtherSpelling { .. }
             | Self::TreasuryShort { .. }
             | Self::OtherTaxYear { .. }
@@ -250,173 +319,4 @@ impl Finding {
             | Self::SkippedLines { .. } => Vec::new(),
         }
     }
-}
-
-impl fmt::Display for Finding {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let period_of = |run: &u32, name: &Option<PeriodName>| match name {
-            Some(name) => format!("The period \"{name}\", which run {run} began,"),
-            None => format!("The period that run {run} began"),
-        };
-        match self {
-            Self::Nobody { .. } => {
-                write!(
-                    f,
-                    "Nobody could ever open a payslip for these addresses. Correct or remove their lines."
-                )
-            }
-            Self::NotEmployed { .. } => {
-                write!(f, "Only staff can be paid. These were mistyped, dismissed or never hired.")
-            }
-            Self::PaidForTheseDays { run, name, .. } => write!(
-                f,
-                "{} has paid these workers a salary for some of the same days. Nobody is paid twice for a day, so \
-                 correct the period or remove their lines.",
-                period_of(run, name)
-            ),
-            Self::YearNotStarted { period, year } => write!(
-                f,
-                "The firm is still in tax year {year}, where pay for {period} does not belong. Correct the period, \
-                 or start the new tax year first."
-            ),
-            Self::TreasuryShort { total, treasury } => write!(
-                f,
-                "This pays {total}, and the treasury holds {treasury} that is free. Correct the file, or first deposit the \
-                 missing {}.",
-                Micros(Micros::from(*total).0 - treasury.0)
-            ),
-            Self::OtherSalary { .. } => {
-                write!(f, "A pay file changes no salary. Change these salaries first, or correct the file.")
-            }
-            Self::PayInUnusedColumns { .. } => write!(
-                f,
-                "These workers would get $0.00, since only the salary and the bonus are paid. Put what they have \
-                 earned in the column \"bonus\", or remove their lines."
-            ),
-            Self::MaybePaidForTheseDays { run, name, .. } => write!(
-                f,
-                "{} has paid these workers, and the ledger does not show for which days. If those were the same \
-                 days, this pays them a second salary.",
-                period_of(run, name)
-            ),
-            Self::MaybePaidByOldFirm { .. } => write!(
-                f,
-                "Another program has used the old firm since the move. If it paid these workers for the same days, this \
-                 pays them twice. Every run asks, until `veilpay payroll correct-move --paid-until DATE` gives the last \
-                 day that was paid there."
-            ),
-            Self::OtherTaxYear { period, year } => {
-                write!(f, "Pay for {period} will be booked in tax year {year}, for good.")
-            }
-            Self::UnusualLength { period, previous } => write!(
-                f,
-                "This pays for {} days. The period before, {previous}, had {}. Regular pay is a whole salary either way.",
-                period.days(),
-                previous.days()
-            ),
-            Self::UnreadColumns { .. } => write!(
-                f,
-                "These columns are not read, and may change what is owed. Say which field each holds, or to ignore it."
-            ),
-            Self::TextOutsideTable { .. } => {
-                write!(f, "This text outside the table is not read, and changes nothing.")
-            }
-            Self::PaydayInLaterYear { year, .. } => write!(
-                f,
-                "Wages count in the year in which they are paid, and the firm is still in tax year {year}. Start the \
-                 new tax year first, or correct the date."
-            ),
-            Self::OtherSpelling { used } => write!(
-                f,
-                "The firm has used the reference {used:?}, and the ledger takes this one for the same. To repeat that \
-                 pay, spell it so. For new pay, give another reference."
-            ),
-            Self::MaybePaidAtOtherAddress { .. } => write!(
-                f,
-                "These may be people who have had this pay at another address. If they are, remove their lines."
-            ),
-            Self::IgnoredColumns { columns } => {
-                write!(f, "Ignored, as a clerk has said: {}.", listed(columns))
-            }
-            Self::UnpaidBefore { period, workers } => {
-                write!(f, "Still no pay for {period}: {} of the staff.", workers.len())
-            }
-            Self::StaffLeftOut { workers } => write!(
-                f,
-                "Left out: {} of the staff, who are not in the file and have no pay for this period.",
-                workers.len()
-            ),
-            Self::ZeroPay { .. } => {
-                write!(f, "These workers get $0.00, and then count as paid for this period.")
-            }
-            Self::DaysSkipped { period, previous } => write!(
-                f,
-                "The period before ended on {}, and this one begins only on {}.",
-                previous.last, period.first
-            ),
-            Self::OtherPeriod { .. } => write!(f, "The file names another period."),
-            Self::OtherName { .. } => write!(
-                f,
-                "These lines have one worker's name and another's address, and all goes by the address. Were only \
-                 some of the columns sorted?"
-            ),
-            Self::WrongName { .. } => write!(
-                f,
-                "These addresses belong to other workers than their lines name. Correct the address or the name."
-            ),
-            Self::NeverHired { .. } => {
-                write!(f, "Only staff can be dismissed. These were mistyped, or belong to another firm.")
-            }
-            Self::PaidOtherSalary { .. } => write!(
-                f,
-                "These workers have had their pay for this period, with another salary. Reverse that payment first, or correct \
-                 the file."
-            ),
-            Self::HiredUnderOtherName { .. } => {
-                write!(f, "These addresses work here already, so nobody is hired for their lines.")
-            }
-            Self::Namesake { .. } => {
-                write!(f, "The firm has these names already, at other addresses. Are these other people?")
-            }
-            Self::NearlyHired { .. } => write!(
-                f,
-                "The firm has hired these people before, and one address of each pair is mistyped. If that is the first, \
-                 its worker can take it over with all its pay, so pay none of those days again."
-            ),
-            Self::SalariesSwapped { .. } => {
-                write!(f, "These workers only trade their salaries. Were only some of the columns sorted?")
-            }
-            Self::UnusualCut { .. } => write!(f, "These salaries are cut to less than a fifth."),
-            Self::Leavers { .. } => write!(f, "These workers will be dismissed."),
-            Self::NewLimit { .. } => write!(f, "These credit limits change."),
-            Self::NewName { .. } => write!(f, "These names change."),
-            Self::NoChecksum { .. } => write!(
-                f,
-                "These addresses lack the mix of capitals that is a checksum, so a wrong character would not show. \
-                 With more than two, the pay is lost. Copy each address from its wallet, with its capitals."
-            ),
-            Self::MaybeMisread { .. } => write!(f, "The file may not mean what was read of it."),
-            Self::OtherPeriodInTitle { .. } => write!(f, "The file's title names another period."),
-            Self::NewSalary { .. } => write!(f, "These salaries change."),
-            Self::MadeUpAddress { .. } => write!(f, "These addresses look made up."),
-            Self::MaybeNoWallet { .. } => {
-                write!(f, "Nobody can open the payslips of a contract that is not a wallet.")
-            }
-            Self::NotOpened => {
-                write!(f, "The salaries and the treasury could not be opened, so no amount was checked.")
-            }
-            Self::UnusualAmount { .. } => write!(f, "These amounts are unusually large."),
-            Self::ZeroSalary { .. } => write!(f, "These workers will be paid only their bonuses."),
-            Self::UnreadText { .. } => write!(f, "The file also says this, which changes nothing."),
-            Self::SkippedLines { numbers } => {
-                let numbers: Vec<_> = numbers.iter().map(u64::to_string).collect();
-                write!(f, "Passed over as a title, a total or a leaver: line {}.", numbers.join(", line "))
-            }
-            Self::UnusedColumns { columns } => write!(f, "Columns that are not used: {}.", listed(columns)),
-        }
-    }
-}
-
-fn listed(columns: &[String]) -> String {
-    Vec::from_iter(columns.iter().map(|name| format!("{name:?}"))).join(", ")
 }

@@ -1,29 +1,41 @@
 //! What a file will do, and what is or may be wrong with that, before anything is sent.
 
+mod changes;
 mod days;
 mod finding;
 mod hire;
 mod names;
+mod numbers;
 mod pay;
+mod pay_date;
+mod roster;
 mod staff;
 mod wallets;
+mod wording;
 
-use std::{collections::BTreeSet, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 use alloy_primitives::{Address, address};
+use jiff::civil::Date;
 use serde::{Serialize, Serializer};
 use ts_rs::TS;
 
 pub use self::{
+    changes::changes_since,
     finding::{Finding, Line, Severity},
     hire::{HireFacts, review_hire},
     names::Names,
+    numbers::{later_salaries, lost_raises, new_numbers, paid_elsewhere, raises_in, wrong_numbers},
     pay::{Employee, PayFacts, review_pay, review_unopened},
+    roster::{Hired, Roster, RosterFacts, RosterOptions, plan_roster},
     staff::{is_unusual_raise, review_dismissals, review_terms},
     wallets::{Member, second_wallets},
 };
 use crate::{
-    Cents, ChosenPeriod, Micros, Period,
+    Cents, ChosenPeriod, Micros, Period, Staff,
     sheet::{Column, Problem, Row, Sheet},
 };
 
@@ -41,6 +53,8 @@ pub struct Review {
     pub summary: Summary,
     /// The gravest come first.
     pub findings: Vec<Finding>,
+    /// What stands for an address in the details, by its text with the checksum.
+    labels: BTreeMap<String, String>,
 }
 
 /// What would be sent. Workers who are already hired or paid do not count.
@@ -52,6 +66,9 @@ pub enum Summary {
     /// A pay run.
     Pay {
         period: Option<ChosenPeriod>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        #[ts(optional, as = "Option<String>")]
+        pay_date: Option<Date>,
         year: u16,
         workers: usize,
         salaries: Cents,
@@ -70,6 +87,8 @@ pub enum Summary {
     Dismiss { workers: usize, staff: usize },
     /// Hires.
     Hire { workers: usize, salaries: Cents, limits: Cents },
+    /// A roster, with all the firm's salaries but for the raises that wait.
+    Roster { workers: usize, hires: usize, changes: usize, leavers: usize, before: Cents, after: Cents },
 }
 
 /// Whether a file may be sent.
@@ -87,7 +106,18 @@ pub enum Verdict {
 impl Review {
     fn new(summary: Summary, mut findings: Vec<Finding>) -> Self {
         findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity()));
-        Self { summary, findings }
+        Self { summary, findings, labels: BTreeMap::new() }
+    }
+
+    /// The same review, which calls workers by their staff numbers.
+    pub fn labelled(self, staff: &Staff) -> Self {
+        Self { labels: staff.labels().map(|(worker, label)| (worker.to_string(), label)).collect(), ..self }
+    }
+
+    /// [Those of a finding](Finding::details), as the clerk is shown them.
+    pub fn details(&self, finding: &Finding) -> Vec<String> {
+        let label = |word: &str| self.labels.get(word).map_or(word, String::as_str).to_owned();
+        finding.details().iter().map(|it| Vec::from_iter(it.split(' ').map(label)).join(" ")).collect()
     }
 
     /// Adds a doubt about the rows whose addresses are among `contracts`, in a firm that can hire contract wallets.
@@ -105,10 +135,23 @@ impl Review {
         self.add(about(rows, remark, |lines| Finding::MaybePaidByOldFirm { lines }));
     }
 
-    /// Adds a finding, if there is one.
-    pub fn add(&mut self, finding: Option<Finding>) {
-        self.findings.extend(finding);
+    /// Adds findings, if there are any.
+    pub fn add(&mut self, findings: impl IntoIterator<Item = Finding>) {
+        self.findings.extend(findings);
         self.findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity()));
+    }
+
+    /// Whether salaries must be changed before its file is paid.
+    pub fn has_due_raises(&self) -> bool {
+        self.findings.iter().any(|it| matches!(it, Finding::RaisesDue { .. }))
+    }
+
+    /// How many it pays, and how much.
+    pub fn cost(&self) -> Option<(usize, Cents)> {
+        match self.summary {
+            Summary::Pay { workers, total, .. } => Some((workers, total)),
+            _ => None,
+        }
     }
 
     /// The kinds of Check that it has, each once.
@@ -225,6 +268,9 @@ impl fmt::Display for Summary {
                 Some(ChosenPeriod { name, .. }) => write!(f, "Period    {name}")?,
                 None => write!(f, "Period    unnamed")?,
             }
+            if let Self::Pay { pay_date: Some(date), .. } = self {
+                write!(f, "\nPay date  {date}")?;
+            }
             writeln!(f, ", in tax year {year}\nTo pay    {workers} of the file's workers")?;
         }
         match *self {
@@ -241,6 +287,11 @@ impl fmt::Display for Summary {
             Self::Raises { workers, before, after } => write!(
                 f,
                 "To change {workers} workers\nSalaries  {before} before, {after} after, for each period"
+            ),
+            Self::Roster { hires, changes, leavers, before, after, .. } => write!(
+                f,
+                "Staff     {hires} to hire, {changes} to change, {leavers} to dismiss\nSalaries  {before} before, {after} \
+                 after, for each period"
             ),
             Self::Dismiss { workers, staff } => {
                 write!(f, "To leave  the file names {workers} workers, and the firm has {staff}")
@@ -263,7 +314,7 @@ impl fmt::Display for Review {
                 Severity::Refusal => "Wrong",
             };
             write!(f, "\n{label:<10}{finding}")?;
-            finding.details().iter().try_for_each(|detail| write!(f, "\n            {detail}"))?;
+            self.details(finding).iter().try_for_each(|detail| write!(f, "\n            {detail}"))?;
         }
         Ok(())
     }
@@ -293,7 +344,7 @@ impl Serialize for Review {
         let findings = self.findings.iter().map(|finding| Worded {
             severity: finding.severity(),
             message: finding.to_string(),
-            details: finding.details(),
+            details: self.details(finding),
             finding,
         });
         Whole { verdict: self.verdict(), summary: &self.summary, findings: findings.collect() }

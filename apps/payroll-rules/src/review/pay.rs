@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Finding, Review, Summary, TIMES_THE_MEDIAN, about, days, has_no_key, median,
     names::{Directory, Fit, Names},
-    nobody, passed_over, some, unread,
+    nobody, passed_over, pay_date, some, unread,
 };
 use crate::{
     Cents, ChosenPeriod, EarlierPeriod, Micros, Period,
@@ -80,8 +80,17 @@ pub fn review_pay<T: Copy + Into<Amounts>>(sheet: &Sheet<T>, facts: &PayFacts) -
     let bonuses: Cents = payments.iter().map(|row| row.value.bonus).sum();
     let total = salaries + payments.iter().map(|row| row.value.extra).sum();
     let itemised = Cents(total.0 - salaries.0 - bonuses.0);
-    let summary =
-        Summary::Pay { period, year, workers: payments.len(), salaries, bonuses, itemised, total, treasury };
+    let summary = Summary::Pay {
+        period,
+        pay_date: sheet.pay_date(),
+        year,
+        workers: payments.len(),
+        salaries,
+        bonuses,
+        itemised,
+        total,
+        treasury,
+    };
     let (paid_lines, due_lines): (Vec<_>, Vec<_>) =
         sheet.lines.iter().partition(|it| paid.contains(&it.worker));
     let other_salary = |row: &Row<About>, verb| {
@@ -104,7 +113,10 @@ pub fn review_pay<T: Copy + Into<Amounts>>(sheet: &Sheet<T>, facts: &PayFacts) -
     findings.extend(nobody(&due, &facts.contracts));
     findings.extend(about(&due, stranger, |lines| Finding::NotEmployed { lines }));
     findings.extend(paid_before(&due, facts));
-    findings.extend(tax_year(facts));
+    match sheet.pay_date().zip(period.and_then(|it| it.dates)) {
+        Some((date, dates)) => findings.extend(pay_date::objections(&due_lines, date, dates, year)),
+        None => findings.extend(tax_year(facts)),
+    }
     findings.extend(length(facts));
     findings.extend(gap(facts));
     if let Some(dates) = period.and_then(|it| it.dates) {
@@ -124,7 +136,7 @@ pub fn review_pay<T: Copy + Into<Amounts>>(sheet: &Sheet<T>, facts: &PayFacts) -
 ///
 /// `None` if they could show the file to be surely wrong, so that no yes can stand in for them.
 pub fn review_unopened(sheet: &Sheet<Cents>, facts: &PayFacts) -> Option<Review> {
-    let Review { summary: Summary::Pay { period, year, workers, bonuses, .. }, mut findings } =
+    let Review { summary: Summary::Pay { period, year, workers, bonuses, .. }, mut findings, .. } =
         review_pay(sheet, facts)
     else {
         return None;

@@ -23,7 +23,9 @@ pub fn is_unusual_raise(old: Cents, new: Cents) -> bool {
 pub fn review_terms(sheet: &Sheet<(Terms, NewTerms)>, names: &Names, salaries: &[Cents]) -> Review {
     type Change = Row<(Terms, NewTerms)>;
     let (rows, usual) = (Vec::from_iter(&sheet.rows), median(salaries.iter().copied()));
-    let both = |Row { value: (old, new), .. }: &Change| (old.salary, new.salary.unwrap_or(old.salary));
+    let both = |Row { value: (old, new), .. }: &Change| {
+        (old.salary, new.salary.or(new.raise.map(|it| it.salary)).unwrap_or(old.salary))
+    };
     let large = |row: &Change| match both(row) {
         (Cents(0), new) if usual.0 != 0 && new.0 > usual.0 * TIMES_THE_MEDIAN => {
             Some(format!("gets {new} for each period, and the staff's median is {usual}"))
@@ -36,7 +38,11 @@ pub fn review_terms(sheet: &Sheet<(Terms, NewTerms)>, names: &Names, salaries: &
     };
     let salary = |row: &Change| {
         let (old, new) = both(row);
-        (old != new).then(|| format!("has {old}, and will have {new}"))
+        match row.value.1.raise {
+            Some(raise) => Some(format!("has {old}, and will have {new} from {}", raise.from)),
+            None if old != new => Some(format!("has {old}, and will have {new}")),
+            None => row.value.1.ends_raise.then(|| format!("keeps {old}, and not the raise that waited")),
+        }
     };
     let limit = |Row { value: (old, new), .. }: &Change| {
         let old = old.limit.unwrap_or_default();
@@ -50,7 +56,7 @@ pub fn review_terms(sheet: &Sheet<(Terms, NewTerms)>, names: &Names, salaries: &
     let (mut before, mut after): (Vec<_>, Vec<_>) = sheet.rows.iter().map(both).unzip();
     before.sort_unstable();
     after.sort_unstable();
-    let are_shuffled = before == after;
+    let are_shuffled = before == after && sheet.rows.iter().map(both).any(|(old, new)| old != new);
 
     let mut findings = Vec::from_iter(unread(sheet));
     let misnamed = Directory::new(names).lines(sheet.lines.iter(), |fit| fit >= Fit::Unlike);

@@ -23,6 +23,8 @@ pub struct Member {
     pub has_this_pay: bool,
     /// Has never had any.
     pub is_new: bool,
+    /// Two who both have a staff number are told apart by that.
+    pub has_number: bool,
 }
 
 /// Doubts each row whose worker may be one who was hired earlier and has had this pay. `members` are in order of hiring.
@@ -49,6 +51,7 @@ pub fn second_wallets<T>(rows: &[Row<T>], members: &[Member], names: &Names) -> 
             };
             let namesake = namesakes.get(&own).filter(|it| member.is_new || !it.is_employed);
             let other = namesake.or_else(|| Some(&leavers.iter().rev().take(LEAVERS_TRIED).find(may_be)?.1));
+            let other = other.filter(|it| !(it.has_number && member.has_number));
             earlier.extend(other.map(|it| (member.worker, it.worker)));
         }
     }

@@ -14,8 +14,8 @@ use super::{
 };
 use crate::{Cents, dates::names_days, matching::is_among, period::year};
 
-const IDENTIFIERS: &str = "id employeeid employeeno employeenumber employee# empid empno emp# staffid staffno \
-    staffnumber workerid file# ssn department dept costcenter costcentre zip zipcode postcode postalcode";
+const IDENTIFIERS: &str =
+    "id file# ssn department dept costcenter costcentre zip zipcode postcode postalcode";
 const DESCRIPTIONS: &str = "email emailaddress workemail phone phonenumber mobile title jobtitle position role team \
     division manager location address homeaddress street city state country dateofbirth birthdate dob";
 const CURRENCIES: &str = "currency currencycode ccy paycurrency";
@@ -34,6 +34,8 @@ const REGISTERS: [&str; 2] = [
     "name address first_day last_day run gross",
 ];
 const OF_REGISTERS: &str = "status first_day last_day run";
+/// Our own list of the staff shows the raises that wait. They stay as they are.
+const OF_STAFF_LISTS: &str = "waiting_raise";
 
 /// Each date costs far more to read than a number.
 const MAX_DATE_COLUMNS: usize = 8;
@@ -48,7 +50,7 @@ pub(super) enum Role {
     Salary,
     Currency,
     Date(Dated),
-    /// Such as a staff number.
+    /// Such as a department's number.
     Identifier,
     /// Such as an e-mail address. A lone number under `Phone` may be an allowance.
     Description,
@@ -96,10 +98,11 @@ impl Role {
             // One file may serve to hire and to pay.
             _ if kind.pays() && Field::Limit.is_called(&name) => Self::Exported,
             _ if !kind.pays() && Field::Bonus.is_called(&name) => Self::Bonus,
+            _ if is_among(header, OF_STAFF_LISTS) => Self::Exported,
             _ if name == "status" => Self::Employment,
             _ if header.is_empty() || is_among(&name, "# no row index") => Self::Counter,
             _ if is_among(&name, CURRENCIES) => Self::Currency,
-            _ if is_among(&name, IDENTIFIERS) => Self::Identifier,
+            _ if is_among(&name, IDENTIFIERS) || Field::StaffNumber.is_called(&name) => Self::Identifier,
             _ if is_among(&name, DESCRIPTIONS) => Self::Description,
             _ => Self::Unknown,
         }
@@ -128,7 +131,7 @@ pub(super) struct Line<'a> {
 pub(super) struct Watch<'a> {
     pub role: Role,
     header: &'a str,
-    place: usize,
+    pub place: usize,
     filled: usize,
     /// Where a counter begins.
     first: Option<usize>,

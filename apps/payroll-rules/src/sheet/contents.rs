@@ -1,12 +1,16 @@
 //! A file that was read, or why it was refused.
 
-use std::{collections::BTreeMap, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 use alloy_primitives::Address;
+use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 
-use crate::{Hex, Period};
+use crate::{Hex, Period, Staff};
 
 /// A file that was read.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,6 +41,8 @@ pub(crate) struct Margins {
     pub claims: Vec<(u64, String, u32)>,
     /// The firm's last period, if it has had one.
     pub period: Option<Period>,
+    /// That of the run which pays the file.
+    pub pay_date: Option<Date>,
     /// The headers of the columns that only describe the workers.
     pub descriptive: Vec<String>,
 }
@@ -84,6 +90,10 @@ pub(crate) struct About {
     /// What a pay file gives as the worker's salary. It is not paid, but held against the real one.
     pub salaries: Vec<Box<str>>,
     pub has_checksum: bool,
+    /// Its staff number, or nothing.
+    pub number: String,
+    /// The row then has a stand-in, until the file is [identified](Sheet::identified).
+    pub lacks_address: bool,
 }
 
 /// What a date in a worker's line is the date of.
@@ -112,6 +122,56 @@ impl<T> Sheet<T> {
             lines: self.lines.clone(),
             margins: self.margins.clone(),
         }
+    }
+
+    /// Just these of its rows, and nothing that the file says beside them.
+    pub(crate) fn part<R, U>(&self, rows: &[Row<R>], value: impl Fn(&Row<R>) -> U) -> Sheet<U> {
+        let numbers = BTreeSet::from_iter(rows.iter().map(|row| row.line));
+        Sheet {
+            rows: rows
+                .iter()
+                .map(|row| Row { line: row.line, worker: row.worker, value: value(row) })
+                .collect(),
+            unread: Vec::new(),
+            skipped: Vec::new(),
+            lines: self.lines.iter().filter(|it| numbers.contains(&it.line)).cloned().collect(),
+            margins: Margins::default(),
+        }
+    }
+
+    /// The lines of some of its rows, and nothing else of it.
+    pub fn only(&self, is_wanted: impl Fn(&Row<T>) -> bool) -> Sheet<()> {
+        let rows = self.rows.iter().filter(|row| is_wanted(row));
+        self.part(
+            &Vec::from_iter(rows.map(|row| Row { line: row.line, worker: row.worker, value: () })),
+            |_| (),
+        )
+    }
+
+    /// Whether a line has only a staff number, so that the file must be [identified](Self::identified).
+    pub fn lacks_addresses(&self) -> bool {
+        self.lines.iter().any(|it| it.value.lacks_address)
+    }
+
+    /// The same file, with the address of each staff number that stands alone. It fails for one that nobody has.
+    pub fn identified(self, staff: &Staff) -> Result<Self, SheetError> {
+        let alone = self.lines.iter().filter(|it| it.value.lacks_address);
+        let unknown = alone
+            .filter_map(|it| Some(Problem { line: it.line, reason: staff.find(&it.value.number).err()? }));
+        let problems = Vec::from_iter(unknown);
+        if !problems.is_empty() {
+            return Err(SheetError(problems));
+        }
+        let accounts = self.accounts_by(|number| staff.find(number).ok().map(|it| it.worker));
+        Ok(self.under(&accounts))
+    }
+
+    /// Each row's address, or what `find` gives for a staff number that stands alone.
+    pub(crate) fn accounts_by(&self, find: impl Fn(&str) -> Option<Address>) -> Vec<Address> {
+        let alone = self.lines.iter().filter(|it| it.value.lacks_address);
+        let found: BTreeMap<_, _> =
+            alone.filter_map(|it| Some((it.worker, find(&it.value.number)?))).collect();
+        self.rows.iter().map(|row| *found.get(&row.worker).unwrap_or(&row.worker)).collect()
     }
 
     /// The same file, in which the rows that are not `kept` count as skipped lines.

@@ -69,7 +69,11 @@ impl<'a> Halves<'a> {
 impl<'a> Seam<'a> {
     pub fn all(reader: &Reader, body: &'a [Record]) -> Vec<Self> {
         // A cut moves all later cells, so there is none before an address that is in its place.
-        let address = reader.columns[&Field::Address];
+        let address = reader.columns.get(&Field::Address).copied().filter(|_| !reader.goes_by_number());
+        let is_workers = |it: &&Record| match address {
+            Some(column) => it.text(column).starts_with("0x"),
+            None => !reader.text(it, Field::StaffNumber).is_empty() || it.has_address(),
+        };
         // Nor has a line left its last cell out if that is one which it must have.
         let last = reader.header.width() - 1;
         if reader.form.required.is_some_and(|it| it != Field::Bonus && reader.columns[&it] == last) {
@@ -82,7 +86,7 @@ impl<'a> Seam<'a> {
         let seam = |(&field, &column): (&Field, &usize)| {
             let (mut amounts, mut tails, mut writes_cents) = (Vec::new(), HashMap::new(), false);
             let (mut has_words, mut has_numbers) = (false, false);
-            for record in body.iter().filter(|it| it.text(address).starts_with("0x")) {
+            for record in body.iter().filter(is_workers) {
                 let (amount, next) = (record.text(column), record.text(column + 1));
                 amounts.extend(Notation::Point.cents(amount).map(|it| it.0 / 100).filter(|&it| it != 0));
                 writes_cents |= amount.ends_with(".00") && amount != "0.00";
@@ -115,7 +119,7 @@ impl<'a> Seam<'a> {
         reader
             .columns
             .iter()
-            .filter(|&(&field, &at)| is_money(field) && address < at && at < last)
+            .filter(|&(&field, &at)| is_money(field) && address < Some(at) && at < last)
             .map(seam)
             .collect()
     }

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 
 pub(super) const NAMES: &[Field] = &[Field::Name, Field::FirstName, Field::LastName];
+/// The statuses of a leaver.
+pub(super) const HAS_LEFT: &str = "dismissed owes terminated left resigned retired";
 
 /// What a column may hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, TS)]
@@ -32,10 +34,14 @@ pub enum Field {
     Garnishment,
     Deductions,
     Reimbursement,
+    StaffNumber,
+    Status,
+    EffectiveDate,
+    LastDay,
 }
 
 /// In the enum's order, each with its name and the headers that can mean nothing else. `amount` and `annual salary` can.
-const FIELDS: [(Field, &str, &[&str]); 20] = [
+const FIELDS: [(Field, &str, &[&str]); 24] = [
     (
         Field::Address,
         "address",
@@ -60,6 +66,26 @@ const FIELDS: [(Field, &str, &[&str]); 20] = [
     (Field::Garnishment, "garnishment", &["garnishments"]),
     (Field::Deductions, "deductions", &["otherdeductions"]),
     (Field::Reimbursement, "reimbursement", &["reimbursements"]),
+    (
+        Field::StaffNumber,
+        "staff_number",
+        &[
+            "staffnumber",
+            "staffno",
+            "staffid",
+            "employeeid",
+            "employeeno",
+            "employeenumber",
+            "employee#",
+            "empid",
+            "empno",
+            "emp#",
+            "workerid",
+        ],
+    ),
+    (Field::Status, "status", &["employmentstatus", "employeestatus"]),
+    (Field::EffectiveDate, "effective_date", &["effectivedate", "effectivefrom", "salaryeffectivedate"]),
+    (Field::LastDay, "last_day", &["lastday", "lastdayworked", "terminationdate", "leavingdate"]),
 ];
 
 impl Field {
@@ -72,7 +98,9 @@ impl Field {
     }
 
     pub(super) fn is_number(self) -> bool {
-        !matches!(self, Self::Address | Self::Note) && !NAMES.contains(&self)
+        use Field::*;
+        !matches!(self, Address | Note | StaffNumber | Status | EffectiveDate | LastDay)
+            && !NAMES.contains(&self)
     }
 
     /// `simplified` is a header in small letters, without spaces or punctuation.
@@ -105,18 +133,24 @@ pub(super) enum Kind {
     Items,
     /// Of workers, with no amounts.
     List,
+    Roster,
 }
 
 impl Kind {
     /// In the enum's order. Firms have these on their ledgers, so they never change.
-    pub const NAMES: [&str; 5] = ["hires", "terms", "bonuses", "items", "list"];
+    pub const NAMES: [&str; 6] = ["hires", "terms", "bonuses", "items", "list", "roster"];
 
     pub fn pays(self) -> bool {
         matches!(self, Self::Bonuses | Self::Items)
     }
+
+    /// Whether its staff numbers are new ones, where a line has an address too.
+    pub fn gives_numbers(self) -> bool {
+        matches!(self, Self::Hires | Self::Terms | Self::Roster)
+    }
 }
 
-/// The fields of one kind of file. Every kind has the address too.
+/// The fields of one kind of file. Every kind has the address too, but a staff number may stand for that.
 #[derive(Clone, Copy)]
 pub(super) struct Form {
     pub kind: Kind,

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use super::{
     contents::Problem,
-    field::{Field, Form},
+    field::{Field, Form, Kind},
     layout::Layout,
     table::{Record, begins_as_address, clipped, quoted},
 };
@@ -64,8 +64,8 @@ impl<'a> Header<'a> {
             Field::Address => !begins_as_address(text),
             _ => field.is_number() && has_letter(text) && !has_digit(text),
         };
-        let workers: Vec<_> =
-            body.iter().take(ROWS_SEARCHED).filter(|it| it.texts().any(begins_as_address)).collect();
+        let top = Vec::from_iter(body.iter().take(ROWS_SEARCHED));
+        let workers = preferring(top, |it| it.texts().any(begins_as_address));
         let fits = |&column: &usize| {
             let mut cells = workers.iter().map(|it| it.text(column)).filter(|it| !it.is_empty()).peekable();
             (cells.peek().is_none() && field != Field::Address) || !cells.all(is_misfit)
@@ -108,9 +108,21 @@ impl<'a> Header<'a> {
         let problem = |reason| Problem { line: self.record.line, reason };
         self.record.cells.as_ref().map_err(|&reason| problem(reason.into()))?;
         let mut columns = BTreeMap::new();
+        let number = self.column_of(Field::StaffNumber, body).filter(|&it| !self.is_ignored(it));
+        let may_lack_address =
+            number.is_some() && form.texts.contains(&Field::StaffNumber) && form.kind != Kind::Hires;
+        let has_addresses = |&column: &usize| body.iter().any(|it| begins_as_address(it.text(column)));
         for field in form.fields() {
             let chosen = self.layout.columns.get(&field).filter(|name| !name.is_empty());
-            match self.candidates(field, body)[..] {
+            let candidates = self.candidates(field, body);
+            let is_left_out = match field {
+                // A column of that name may hold home addresses.
+                Field::Address => may_lack_address && !candidates.iter().any(has_addresses),
+                Field::StaffNumber => number.is_none(),
+                _ => false,
+            };
+            match candidates[..] {
+                _ if is_left_out && chosen.is_none() => {}
                 [column] if columns.values().any(|&other| other == column) => {
                     return Err(problem(format!(
                         "the column {} is used twice",
@@ -141,9 +153,15 @@ impl<'a> Header<'a> {
     }
 }
 
-fn preferring(all: Vec<usize>, is_better: impl Fn(&usize) -> bool) -> Vec<usize> {
+fn preferring<T: Copy>(all: Vec<T>, is_better: impl Fn(&T) -> bool) -> Vec<T> {
     let better: Vec<_> = all.iter().copied().filter(is_better).collect();
     if better.is_empty() { all } else { better }
+}
+
+/// Whether these rows have an address, or a column for staff numbers.
+pub(super) fn lists_workers(records: &[Record], layout: &Layout) -> bool {
+    let has_numbers = |it: &Record| !Header::new(it, layout).named(Field::StaffNumber).is_empty();
+    records.iter().any(Record::has_address) || records.iter().take(ROWS_SEARCHED).any(has_numbers)
 }
 
 /// The row that is most like a header, and how much so. It names the most fields, and a worker follows it.

@@ -11,31 +11,32 @@ use super::{
     export::unguarded,
     field::{
         Field::{
-            Bonus, Deductions, Federal, FirstName, Garnishment, Gross, Hours, LastName, Limit, Medicare,
-            Name, Net, Note, Rate, Reimbursement, Retirement, Salary, Social, State,
+            self, Bonus, Deductions, Federal, FirstName, Garnishment, Gross, Hours, LastName, Limit,
+            Medicare, Name, Net, Note, Rate, Reimbursement, Retirement, Salary, Social, StaffNumber, State,
         },
-        Form, Kind, NAMES,
+        Form, Kind,
     },
     header::Header,
     layout::Layout,
     rows::{self, Cells},
     table::Table,
 };
-use crate::{AMOUNT_LIMBS, Cents};
+use crate::{AMOUNT_LIMBS, Cents, Raise, Staff};
 
 const HIRE: Form = Form { kind: Kind::Hires, required: Some(Salary), amounts: &[Limit], texts: &[] };
-const NAMED_HIRE: Form = Form { texts: NAMES, ..HIRE };
+const PROFILE: &[Field] = &[Name, FirstName, LastName, StaffNumber];
+const NAMED_HIRE: Form = Form { texts: PROFILE, ..HIRE };
 const REGULAR: Form = Form { kind: Kind::Bonuses, required: Some(Bonus), amounts: &[], texts: &[] };
 /// Its bonus only says what part of the gross is one. That may be negative, so it is read apart.
 const ITEMISED: Form = Form {
     kind: Kind::Items,
     required: Some(Net),
     amounts: &[Gross, Federal, State, Social, Medicare, Retirement, Garnishment, Deductions, Reimbursement],
-    texts: &[Bonus, Hours, Rate, Note],
+    texts: &[Bonus, Hours, Rate, Note, StaffNumber],
 };
 
 /// What a worker is hired at.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, TS)]
 pub struct Terms {
     /// For each run.
     pub salary: Cents,
@@ -44,12 +45,36 @@ pub struct Terms {
 }
 
 /// Somebody to hire.
-#[derive(Clone, Debug, Serialize, Deserialize, TS)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, TS)]
 pub struct Newcomer {
     /// May be empty.
     pub name: String,
     /// The salary and the limit.
     pub terms: Terms,
+    /// Its staff number. If that is empty, one who comes back keeps its own.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub number: String,
+    /// One that waited at its earlier address.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub raise: Option<Raise>,
+    /// The last that was set there.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dated: Option<Raise>,
+}
+
+impl Newcomer {
+    /// All that hiring it sets.
+    pub fn terms_and_profile(&self) -> NewTerms {
+        NewTerms {
+            salary: Some(self.terms.salary),
+            limit: self.terms.limit,
+            name: Some(self.name.clone()),
+            number: Some(self.number.clone()).filter(|it| !it.is_empty()),
+            raise: self.raise,
+            dated: self.dated,
+            ends_raise: true,
+        }
+    }
 }
 
 /// What is `None` stays as it is.
@@ -59,12 +84,29 @@ pub struct NewTerms {
     pub salary: Option<Cents>,
     pub limit: Option<Cents>,
     pub name: Option<String>,
+    /// Its staff number.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub number: Option<String>,
+    /// It replaces any that waits.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub raise: Option<Raise>,
+    /// From when `salary` counts, and what it replaces. It is kept for the review of an earlier period.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dated: Option<Raise>,
+    /// The raise that waits does so no more.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub ends_raise: bool,
 }
 
 impl NewTerms {
     /// Whether it changes nothing.
     pub fn is_empty(&self) -> bool {
-        matches!(self, Self { salary: None, limit: None, name: None })
+        self.salary.or(self.limit).is_none() && !self.touches_profile()
+    }
+
+    /// Whether it sets anything that is sealed with the name.
+    pub fn touches_profile(&self) -> bool {
+        self.name.is_some() || self.number.is_some() || self.raise.or(self.dated).is_some() || self.ends_raise
     }
 }
 
@@ -165,11 +207,8 @@ impl Layout {
     pub fn new_terms(&self, file: &[u8]) -> Result<Sheet<NewTerms>, SheetError> {
         let sheet = self.read(
             &self.open(file)?,
-            Form { kind: Kind::Terms, required: None, amounts: &[Salary, Limit], texts: NAMES },
-            |cells| {
-                let [salary, limit] = [Salary, Limit].map(|field| cells.amounts.get(&field).copied());
-                Ok(NewTerms { salary, limit, name: Some(name(cells)).filter(|name| !name.is_empty()) })
-            },
+            Form { kind: Kind::Terms, required: None, amounts: &[Salary, Limit], texts: PROFILE },
+            |cells| Ok(new_terms(cells)),
         )?;
         // A single such line may be a leaver's, which only the firm can tell.
         if sheet.rows.iter().all(|row| row.value.is_empty()) {
@@ -191,7 +230,7 @@ impl Layout {
             self.columns.get(&field).is_some_and(|it| !it.is_empty()) || !header.named(field).is_empty()
         };
         if !has(Net) {
-            return self.read(&table, Form { texts: &[Note], ..REGULAR }, |cells| {
+            return self.read(&table, Form { texts: &[Note, StaffNumber], ..REGULAR }, |cells| {
                 Ok(Pay { amounts: Amounts::Bonus(cells.amount(Bonus)), note: note(cells) })
             });
         }
@@ -207,19 +246,25 @@ impl Layout {
         Ok(sheet)
     }
 
-    /// Reads the address alone, for a review of dismissals.
+    /// Reads the workers alone, for a review of dismissals.
     pub fn leavers(&self, file: &[u8]) -> Result<Sheet<()>, SheetError> {
         self.read(
             &self.open(file)?,
-            Form { kind: Kind::List, required: None, amounts: &[], texts: &[] },
+            Form { kind: Kind::List, required: None, amounts: &[], texts: &[StaffNumber] },
             |_| Ok(()),
         )
     }
 
-    /// Reads the address alone. No review follows, so what one would ask about is refused.
+    /// Like [`listed`](Self::listed), for a firm that has no staff numbers.
     pub fn workers(&self, file: &[u8]) -> Result<Vec<Address>, SheetError> {
-        let Sheet { rows, unread, margins, .. } = self.leavers(file)?;
-        let unread = unread.iter().filter(|it| it.ignored_by.is_none()).map(|it| Problem {
+        Ok(self.listed(file)?.identified(&Staff::new([]))?.rows.iter().map(|row| row.worker).collect())
+    }
+
+    /// Reads the workers alone. No review follows, so what one would ask about is refused.
+    pub fn listed(&self, file: &[u8]) -> Result<Sheet<()>, SheetError> {
+        let sheet = self.leavers(file)?;
+        let margins = sheet.margins.clone();
+        let unread = sheet.unread.iter().filter(|it| it.ignored_by.is_none()).map(|it| Problem {
             line: it.cells[0].0,
             reason: format!("the column {:?} is not read. Delete it, or say to ignore it", it.name),
         });
@@ -227,12 +272,12 @@ impl Layout {
         let outside =
             outside.map(|it| Problem { reason: format!("{} is not read. Delete it", it.reason), ..it });
         match Vec::from_iter(unread.chain(outside).chain(margins.doubts)) {
-            none if none.is_empty() => Ok(rows.iter().map(|row| row.worker).collect()),
+            none if none.is_empty() => Ok(sheet),
             problems => Err(SheetError(problems)),
         }
     }
 
-    fn read<T>(
+    pub(super) fn read<T>(
         &self,
         table: &Table,
         form: Form,
@@ -268,7 +313,19 @@ fn terms(cells: &Cells) -> Terms {
 }
 
 fn newcomer(cells: &Cells) -> Result<Newcomer, String> {
-    Ok(Newcomer { name: name(cells), terms: terms(cells) })
+    Ok(Newcomer {
+        name: name(cells),
+        terms: terms(cells),
+        number: cells.number.clone(),
+        raise: None,
+        dated: None,
+    })
+}
+
+pub(super) fn new_terms(cells: &Cells) -> NewTerms {
+    let [salary, limit] = [Salary, Limit].map(|field| cells.amounts.get(&field).copied());
+    let [name, number] = [name(cells), cells.number.clone()].map(|it| Some(it).filter(|it| !it.is_empty()));
+    NewTerms { salary, limit, name, number, ..NewTerms::default() }
 }
 
 fn name(cells: &Cells) -> String {

@@ -39,6 +39,8 @@ mod rows;
 
 mod kinds;
 
+mod roster;
+
 pub(crate) use self::{
     amount::Notation,
     contents::{About, Dated, Margins},
@@ -52,4 +54,6 @@ pub use self::{
     kinds::{Amounts, Items, NewTerms, Newcomer, Pay, Terms, bonuses, hires},
     layout::Layout,
     opening::{MAX_BYTES, Outline},
+    reader::MAX_NUMBER_BYTES,
+    roster::Listing,
 };

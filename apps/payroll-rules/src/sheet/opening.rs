@@ -98,7 +98,7 @@ impl Layout {
     fn chosen_sheet(&self, file: &[u8], names: &mut Vec<String>) -> Result<Tab, String> {
         let sheets = workbook::sheets(file).map_err(|error| error.to_string())?;
         let (mut sheets, others): (Vec<_>, Vec<_>) =
-            sheets.into_iter().partition(|it| it.records.iter().any(Record::has_address));
+            sheets.into_iter().partition(|it| header::lists_workers(&it.records, self));
         names.extend(sheets.iter().map(|it| it.name.clone()));
         sheets.retain(|it| self.sheet.as_ref().is_none_or(|chosen| chosen.eq_ignore_ascii_case(&it.name)));
         let aside = |other: &Tab| {
@@ -110,7 +110,9 @@ impl Layout {
                 sheet.asides.extend(others.iter().filter(|_| self.sheet.is_none()).filter_map(aside));
                 Ok(sheet)
             }
-            Err(_) if names.is_empty() => Err("no sheet of the workbook has a worker's address".into()),
+            Err(_) if names.is_empty() => {
+                Err("no sheet of the workbook has a worker's address or staff number".into())
+            }
             Err(_) => {
                 let names: Vec<_> = names.iter().take(30).map(|name| quoted(name)).collect();
                 Err(format!("say which sheet is meant. These list workers: {}", names.join(", ")))

@@ -2,18 +2,22 @@
 
 use std::collections::BTreeMap;
 
-use alloy_primitives::Address;
+use alloy_primitives::{Address, keccak256};
 
 use super::{
     amount::Notation,
     columns::Role,
     contents::Problem,
-    field::{Field, Form, NAMES},
+    export::unguarded,
+    field::{Field, Form, Kind, NAMES},
     header::Header,
     layout::Layout,
     table::{Flaw, Record, Table, is_control, quoted},
 };
-use crate::{AMOUNT_LIMBS, Cents};
+use crate::{AMOUNT_LIMBS, Cents, staff::number_key};
+
+/// The length of the longest staff number.
+pub const MAX_NUMBER_BYTES: usize = 36;
 
 /// A field whose cell is empty is left out.
 pub(super) type Amounts = BTreeMap<Field, Cents>;
@@ -55,10 +59,35 @@ impl<'a> Reader<'a> {
         let width = body.iter().chain([header]).map(Record::width).max().unwrap_or(0);
         let mut roles = Role::each(header, width, form.kind, |column| named.is_ignored(column));
         columns.values().for_each(|&column| roles[column] = Role::Field);
+        columns.get(&Field::StaffNumber).into_iter().for_each(|&column| roles[column] = Role::Identifier);
         names.iter().flatten().for_each(|&column| roles[column] = Role::Name);
         Ok(Self { header, form, layout, columns, roles, names, notation, is_text: table.separator.is_some() })
     }
 
+    /// The column of the addresses, or else of the staff numbers.
+    pub fn key(&self) -> usize {
+        self.columns.get(&Field::Address).map_or_else(|| self.columns[&Field::StaffNumber], |&it| it)
+    }
+
+    /// Whether a staff number is enough for a worker's line. Only a roster has lines with and without an address.
+    pub fn goes_by_number(&self) -> bool {
+        self.columns.contains_key(&Field::StaffNumber)
+            && (self.form.kind == Kind::Roster || !self.columns.contains_key(&Field::Address))
+    }
+
+    pub fn text<'r>(&self, record: &'r Record, field: Field) -> &'r str {
+        self.columns.get(&field).map_or("", |&column| record.text(column))
+    }
+
+    pub fn number(&self, record: &Record) -> Result<String, String> {
+        let text = self.text(record, Field::StaffNumber);
+        match unguarded(&Vec::from_iter(text.split_whitespace()).join(" ")) {
+            number if number.len() <= MAX_NUMBER_BYTES => Ok(number),
+            _ => Err(format!("the staff number {} is over {MAX_NUMBER_BYTES} bytes long", quoted(text))),
+        }
+    }
+
+    /// For a line with only a staff number it gives a stand-in, which no firm has hired.
     pub fn worker(&self, record: &Record) -> Result<Address, String> {
         let (cells, width) = (record.cells.as_ref().map_err(|&reason| reason)?.len(), self.header.width());
         if record.is_hidden {
@@ -81,6 +110,7 @@ impl<'a> Reader<'a> {
         for (&field, &column) in &self.columns {
             // Clerks hide the long addresses, and columns of zeros.
             let is_needless = field == Field::Address
+                || field == Field::StaffNumber
                 || NAMES.contains(&field)
                 || (!self.form.is_amount(Field::Salary)
                     && !record.text(column).contains(|it: char| it.is_alphanumeric() && it != '0'));
@@ -90,9 +120,13 @@ impl<'a> Reader<'a> {
                 None => {}
             }
         }
-        let text = record.text(self.columns[&Field::Address]);
+        let text = self.text(record, Field::Address);
         if text.is_empty() {
-            return Err("the address is missing".into());
+            return match self.number(record)? {
+                _ if !self.goes_by_number() => Err("the address is missing".into()),
+                number if number.is_empty() => Err("the staff number is missing".into()),
+                number => Ok(Address::from_word(keccak256(number_key(&number)))),
+            };
         }
         let address = text.parse::<Address>().ok().filter(|_| text.starts_with("0x"));
         let address = address.ok_or_else(|| format!("{} is not an address", quoted(text)))?;
@@ -152,6 +186,6 @@ impl<'a> Reader<'a> {
 
 /// Only then do the letters of an address carry a checksum (EIP-55).
 pub(super) fn is_mixed_case(address: &str) -> bool {
-    let digits = &address.as_bytes()[2..];
+    let digits = address.as_bytes().get(2..).unwrap_or_default();
     digits.iter().any(u8::is_ascii_lowercase) && digits.iter().any(u8::is_ascii_uppercase)
 }

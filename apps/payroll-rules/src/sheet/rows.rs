@@ -10,13 +10,17 @@ use super::{
     contents::{About, Margins, Problem, Row, Sheet, SheetError},
     cuts::Seam,
     export::unguarded,
-    field::{Field, Form},
+    field::{Field, Form, HAS_LEFT},
     layout::Layout,
     reader::{Amounts, Objection, Reader, add, is_mixed_case},
     table::{Record, Table, clipped, quoted},
     totals::{Sum, Sums, Total},
 };
-use crate::{AMOUNT_LIMBS, Cents, matching::has_letter};
+use crate::{
+    AMOUNT_LIMBS, Cents,
+    matching::{has_letter, is_among},
+    staff::number_key,
+};
 
 const MAX_PROBLEMS: usize = 10_000;
 
@@ -26,6 +30,8 @@ pub(super) struct Cells<'a> {
     /// Those of all its lines that are not empty.
     texts: Vec<(Field, &'a str)>,
     pub notation: Notation,
+    /// Its staff number, if it has an address too.
+    pub number: String,
 }
 
 impl Cells<'_> {
@@ -49,6 +55,8 @@ struct Tally<'a> {
     lines: Vec<Row<About>>,
     /// Each worker's first line, and its place in `rows`.
     seen: HashMap<Address, (u64, usize)>,
+    /// The line that gives each staff number.
+    numbers: HashMap<String, u64>,
     sums: Sums,
     watches: Vec<Watch<'a>>,
     seams: Vec<Seam<'a>>,
@@ -112,7 +120,9 @@ pub(super) fn read<'a>(
     }
     skipped.extend(above.iter().chain(below).map(|it| it.line));
     skipped.sort_unstable();
-    margins.descriptive = filled.iter().filter(|it| it.only_describes()).map(Watch::name).collect();
+    let is_unused =
+        |it: &&Watch| it.only_describes() && !reader.columns.values().any(|&at| at + 1 == it.place);
+    margins.descriptive = filled.iter().filter(is_unused).map(Watch::name).collect();
     let unread = filled.into_iter().filter_map(|it| it.unread(form.kind)).collect();
     Ok(Sheet { rows, unread, skipped, lines, margins })
 }
@@ -175,8 +185,18 @@ impl<'a> Reader<'a> {
     fn take_worker(&self, record: &'a Record, tally: &mut Tally<'a>) -> Result<(), String> {
         let (line, worker) = (record.line, self.worker(record)?);
         let (first, index) = *tally.seen.entry(worker).or_insert((line, tally.rows.len()));
+        let (number, lacks_address) = (self.number(record)?, self.text(record, Field::Address).is_empty());
         if first != line && !(self.layout.add_up && self.form.required == Some(Field::Bonus)) {
-            return Err(format!("{worker} is already on line {first}"));
+            let who = if lacks_address { quoted(&number) } else { worker.to_string() };
+            return Err(format!("{who} is already on line {first}"));
+        }
+        // A list of the staff has a worker's number at its former address too.
+        if self.form.kind.gives_numbers()
+            && !record.texts().any(|it| is_among(it, HAS_LEFT))
+            && !number.is_empty()
+            && let Some(other) = tally.numbers.insert(number_key(&number), line)
+        {
+            return Err(format!("the staff number {} is already on line {other}", quoted(&number)));
         }
         // A gross is held against all the other amounts, which shows any cut.
         if self.columns.get(&Field::Gross).is_none_or(|&column| record.text(column).is_empty()) {
@@ -189,10 +209,19 @@ impl<'a> Reader<'a> {
             return Err(format!("the {field} is missing"));
         }
         let about = self.look_around(record, &amounts, tally)?;
-        tally.lines.push(Row { line, worker, value: about });
+        tally.lines.push(Row {
+            line,
+            worker,
+            value: About { number: number.clone(), lacks_address, ..about },
+        });
         tally.sums.add(&amounts);
         if first == line {
-            tally.rows.push(Row { line, worker, value: Cells { amounts, texts, notation: self.notation } });
+            let number = if lacks_address { String::new() } else { number };
+            tally.rows.push(Row {
+                line,
+                worker,
+                value: Cells { amounts, texts, notation: self.notation, number },
+            });
         } else if let Some(Row { value, .. }) = tally.rows.get_mut(index).filter(|row| row.worker == worker) {
             add(&mut value.amounts, &amounts);
             value.texts.extend(texts);
@@ -209,7 +238,7 @@ impl<'a> Reader<'a> {
         amounts: &Amounts,
         tally: &mut Tally<'a>,
     ) -> Result<About, String> {
-        let address = record.text(self.columns[&Field::Address]);
+        let address = self.text(record, Field::Address);
         let name = |parts: &Vec<usize>| {
             let parts = parts.iter().map(|&column| record.cell(column).filter(|it| it.has_value()));
             unguarded(Vec::from_iter(parts.flatten().map(|it| clipped(&it.text, 200))).join(" ").trim())

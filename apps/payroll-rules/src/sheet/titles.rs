@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     dates::names_days,
-    matching::{has_any, has_letter, has_only, is_among, words},
+    matching::{has_any, has_digit, has_letter, has_only, is_among, words},
     period::year,
 };
 
@@ -137,7 +137,13 @@ impl Reader<'_> {
             let has_amount = || self.amount_columns().any(|(_, column)| self.is_amount(it, column));
             let is_prose =
                 self.is_one_phrase(it) || first.ends_with(':') || is_about_the_file(clipped(first, 30));
-            is_prose && !it.has_address() && !has_amount() && self.notation.cents(first).is_none()
+            let number = self.text(it, Field::StaffNumber);
+            let is_numbered = self.goes_by_number() && has_digit(number) && !number.contains(' ');
+            is_prose
+                && !is_numbered
+                && !it.has_address()
+                && !has_amount()
+                && self.notation.cents(first).is_none()
         };
         let remarks = body.iter().skip(1).rev().take(MAX_REMARKS).take_while(|it| is_remark(it)).count();
         let is_apart = |&next: &usize| {

@@ -99,12 +99,20 @@ impl Reader<'_> {
         Ok((checked > 0 || total == Total::Labelled).then_some(total))
     }
 
+    /// Whether its staff number makes it a worker's line. A total may have its label there, or its count of workers.
+    fn is_numbered(&self, record: &Record, sums: &Sums) -> bool {
+        let number = self.text(record, Field::StaffNumber);
+        let is_count =
+            sums.counts(number) && record.filled().take(20).any(|(_, it)| says_total(it) && is_label(it));
+        self.goes_by_number() && !number.is_empty() && !says_total(number) && !is_count
+    }
+
     /// A total has nothing that tells one worker from another, such as a name or a staff number.
     fn looks_like_total(&self, record: &Record, above: Option<&Record>, sums: &Sums) -> Option<Total> {
-        if record.cells.is_err() || record.has_address() {
+        if record.cells.is_err() || record.has_address() || self.is_numbered(record, sums) {
             return None;
         }
-        let address = self.columns[&Field::Address];
+        let address = self.key();
         let label = record.filled().take(20).find(|(_, text)| says_total(text));
         let is_sum = |column, text: &str| {
             self.columns.iter().any(|(field, &at)| at == column && field.is_number())

@@ -3,7 +3,9 @@
 mod asides;
 mod columns;
 mod formats;
+mod pay_dates;
 mod people;
+mod rosters;
 mod spoiled;
 mod tables;
 mod titles;

@@ -162,8 +162,14 @@ fn a_worker_who_may_have_had_the_pay_at_another_address_needs_a_yes() {
         ("Dee Elm", true, true, false),
     ] {
         let members = [
-            Member { worker: address(1), is_employed: !has_left, has_this_pay: true, is_new: false },
-            Member { worker: address(4), is_employed: true, has_this_pay: false, is_new },
+            Member {
+                worker: address(1),
+                is_employed: !has_left,
+                has_this_pay: true,
+                is_new: false,
+                has_number: false,
+            },
+            Member { worker: address(4), is_employed: true, has_this_pay: false, is_new, has_number: false },
         ];
         let names = [(address(1), "Bob Elm".into()), (address(4), name.into())].into();
         assert_eq!(

@@ -1,6 +1,6 @@
 //! Answers each request of payroll's client.
 
-use std::sync::LazyLock;
+use std::{collections::BTreeMap, sync::LazyLock, time::Duration};
 
 use alloy_primitives::{Address, B256, Bytes, Log, U64, hex};
 use alloy_sol_types::SolValue;
@@ -8,12 +8,12 @@ use futures::future::try_join_all;
 use serde::Deserialize;
 use serde_json::json;
 use veilpay_chain::{Rpc, RpcError, Tag, Tx, until_found};
-use veilpay_client::{AppCode, Error as ClientError, carry_inputs};
+use veilpay_client::{AppCode, Client, Error as ClientError, carry_inputs};
 use veilpay_payroll_client::{
-    Host, HostError, Message, Network, Opened, Opening, Plaintext, TxLog, check_version,
+    Host, HostError, Message, Network, Opened, Opening, Plaintext, Plaintexts, TxLog, check_version,
 };
 use veilpay_payroll_rules::is_contract;
-use veilpay_protocol::{Handle, Input, code_name};
+use veilpay_protocol::{BatchInput, Handle, Input, code_name};
 
 use super::{Native, Snapshot, call_to, failure, network_of};
 use crate::{Error, first_release::COPY_LIMB, relayed::Employee, sheet::Row};
@@ -42,6 +42,17 @@ struct Dated {
 #[derive(Deserialize)]
 struct PendingBlock {
     timestamp: U64,
+}
+
+impl Native {
+    /// Whether the network's registry created a proxy there. Asking again takes no call.
+    pub async fn may_be_firm(&self, address: Address) -> Result<bool, HostError> {
+        match self.client().verify_app(address, &PROXY).await {
+            Ok(app) => Ok(app.registry() == self.client().network().contracts.app_registry),
+            Err(ClientError::UnverifiedApp(_)) => Ok(false),
+            Err(error) => Err(failure(error)),
+        }
+    }
 }
 
 impl Host for Native {
@@ -101,11 +112,8 @@ impl Host for Native {
     }
 
     async fn is_firm(&self, address: Address) -> Result<bool, HostError> {
-        let contracts = self.client().network().contracts;
-        match self.client().verify_app(address, &PROXY).await {
-            Ok(app) if app.registry() == contracts.app_registry => {}
-            Ok(_) | Err(ClientError::UnverifiedApp(_)) => return Ok(false),
-            Err(error) => return Err(failure(error)),
+        if !self.may_be_firm(address).await? {
+            return Ok(false);
         }
         let read = || async {
             self.client().rpc().read_state("eth_getCode", json!(address), self.final_block().await?).await
@@ -115,7 +123,7 @@ impl Host for Native {
             return Err(failure(ClientError::NotFinal));
         }
         let genuine = PROXY_RUNTIME
-            .replace("{_releases}", &hex::encode(contracts.releases.abi_encode()))
+            .replace("{_releases}", &hex::encode(self.client().network().contracts.releases.abi_encode()))
             .replace("{_name}", &hex::encode(code_name("payroll")));
         Ok(hex::encode(code) == genuine)
     }
@@ -125,13 +133,7 @@ impl Host for Native {
     }
 
     async fn view(&self, to: Address, calls: Vec<Bytes>) -> Result<Vec<Bytes>, HostError> {
-        let question = (to, calls);
-        if let Some(Some(known)) = self.with_snapshot(|it| it.outputs.get(&question).cloned()) {
-            return Ok(known);
-        }
-        let outputs = self.patiently(|| self.call_each(to, &question.1)).await.map_err(failure)?;
-        self.with_snapshot(|it| it.outputs.insert(question, outputs.clone()));
-        Ok(outputs)
+        self.patiently(|| self.call_each(to, &calls)).await.map_err(failure)
     }
 
     async fn logs(
@@ -221,15 +223,36 @@ impl Host for Native {
         }
     }
 
+    async fn encrypt_batch(&self, app: Address, batch: Plaintexts) -> Result<Bytes, HostError> {
+        let (client, Plaintexts { values, sender, seed }) = (self.client(), batch);
+        let bytes = client.encrypt_batch_seeded(&values, app, sender, seed.0).await.map_err(failure)?;
+        let widths = values.iter().map(|&(_, limbs)| limbs).collect();
+        match client.check_batch(BatchInput { app, sender, widths, bytes: bytes.0.clone() }).await {
+            Err(error) if !error.is_delay() => Err(failure(error)),
+            _ => Ok(bytes),
+        }
+    }
+
     async fn open(&self, reader: Address, handles: &[B256], how: Opening) -> Result<Vec<Opened>, HostError> {
-        let handles: Vec<_> = handles.iter().copied().map(Handle).collect();
-        let request = self.client().decrypt(self.key_of(reader).map_err(failure)?, &handles);
+        let kept = |values: &BTreeMap<_, _>| {
+            let opened = |&it| Some(Opened { value: *values.get(&(reader, it))?, limbs: Vec::new() });
+            handles.iter().map(opened).collect::<Option<_>>()
+        };
+        if let Some(opened) = self.0.values.lock().as_ref().filter(|_| how == Opening::Values).and_then(kept)
+        {
+            return Ok(opened);
+        }
+        let asked: Vec<_> = handles.iter().copied().map(Handle).collect();
+        let request = self.client().decrypt(self.key_of(reader).map_err(failure)?, &asked);
         let request = match how {
             Opening::Values => request,
             Opening::Limbs => request.unfolded(),
             Opening::Copies => request.expecting(COPY_LIMB),
         };
         let opened = request.grants([]).timeout(self.0.timeout).await.map_err(failure)?.values;
+        if let Some(values) = self.0.values.lock().as_mut().filter(|_| how == Opening::Values) {
+            values.extend(handles.iter().zip(&opened).map(|(&handle, it)| ((reader, handle), it.value)));
+        }
         Ok(opened
             .into_iter()
             .map(|it| Opened { value: it.value, limbs: it.limbs.unwrap_or_default() })
@@ -237,10 +260,29 @@ impl Host for Native {
     }
 
     async fn attest(&self, handle: B256) -> Result<(i128, Bytes), HostError> {
-        let request = self.client().decrypt_public(&[Handle(handle)]).timeout(self.0.timeout);
-        let mut attested = request.await.map_err(failure)?;
-        Ok((attested.decrypted.values[0].value, attested.signatures.remove(0)))
+        let begun = self.0.attesting.lock().remove(&handle);
+        let attested = match begun {
+            Some(task) => task.await.expect("nothing aborts it"),
+            None => Err(ClientError::NotFinal),
+        };
+        match attested {
+            // It may have been asked for on a fork that was dropped.
+            Err(ClientError::NotFinal | ClientError::Denied) => {
+                attest(self.client().clone(), handle, self.0.timeout).await
+            }
+            attested => attested,
+        }
+        .map_err(failure)
     }
+}
+
+pub(super) async fn attest(
+    client: Client,
+    handle: B256,
+    timeout: Duration,
+) -> Result<(i128, Bytes), ClientError> {
+    let mut attested = client.decrypt_public(&[Handle(handle)]).timeout(timeout).await?;
+    Ok((attested.decrypted.values[0].value, attested.signatures.remove(0)))
 }
 
 /// Those of a file's workers whose code is a contract's.

@@ -17,12 +17,13 @@ use parking_lot::Mutex;
 use serde_json::json;
 use tokio::{
     sync::{OnceCell, Semaphore},
+    task::JoinHandle,
     time::{Instant, sleep},
 };
 use veilpay_chain::{RpcError, SendError, Sender, Tag, Tx, Watcher};
 use veilpay_client::Client;
 use veilpay_payroll_client::{
-    Employer, Founding, Host, HostError, Message, Network, earlier_reader_secrets, reader_secret,
+    Employer, Founding, Host, HostError, Message, Network, checks_in, earlier_reader_secrets, reader_secret,
 };
 use veilpay_protocol::Identity;
 use veilpay_token::{Error as TokenError, Relayer};
@@ -40,6 +41,8 @@ const TRANSACTIONS_IN_POOL: usize = 32;
 const SPARE_GAS: u64 = 500_000;
 /// The longest that a read of the ledger is tried again.
 const OUTAGE: Duration = Duration::from_secs(15);
+/// By the bundled ledger, before its final block.
+const STATES_KEPT: u64 = 8;
 /// One ether pays for five million gas at the default cap on fees, which is more than any command of a worker takes.
 const PLENTY_WEI: u64 = 10u64.pow(18);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -72,7 +75,13 @@ struct Shared {
     has_changed: AtomicBool,
     only_reads: AtomicBool,
     snapshot: Mutex<Option<Snapshot>>,
+    /// By reader and handle.
+    values: Mutex<Option<BTreeMap<(Address, B256), i128>>>,
+    /// By check, those that its transactions have published, and that the client has not asked for yet.
+    attesting: Mutex<BTreeMap<B256, Attesting>>,
 }
+
+type Attesting = JoinHandle<Result<(i128, Bytes), veilpay_client::Error>>;
 
 /// The relayer that sends what a worker cannot pay for.
 #[derive(Clone)]
@@ -85,7 +94,14 @@ struct Fallback {
 #[derive(Default)]
 struct Snapshot {
     block: Option<Tag>,
-    outputs: BTreeMap<(Address, Vec<Bytes>), Vec<Bytes>>,
+    outputs: BTreeMap<(Address, Bytes), Bytes>,
+}
+
+impl Snapshot {
+    /// `None` if it has moved on to another block.
+    fn outputs_at(&mut self, block: Tag) -> Option<&mut BTreeMap<(Address, Bytes), Bytes>> {
+        (self.block == Some(block)).then_some(&mut self.outputs)
+    }
 }
 
 impl Native {
@@ -106,6 +122,8 @@ impl Native {
             has_changed: false.into(),
             only_reads: false.into(),
             snapshot: Mutex::default(),
+            values: Mutex::default(),
+            attesting: Mutex::default(),
         }))
     }
 
@@ -142,9 +160,22 @@ impl Native {
     }
 
     /// From now on it reads one final block, and nothing of that twice, until it has itself changed something
-    /// or the ledger has dropped that state. That suits a reader who waits for nobody else.
+    /// or the ledger has dropped that state. That suits a reader who waits for nobody else. It begins with the newest
+    /// final block that the client has seen, which saves one that has just connected a round trip.
     pub fn read_one_block(&self) {
-        *self.0.snapshot.lock() = Some(Snapshot::default());
+        let block = self.client().rpc().known_final_header().map(|it| it.tag());
+        *self.0.snapshot.lock() = Some(Snapshot { block, ..Snapshot::default() });
+    }
+
+    /// Makes these views ahead, for a host that [reads one block](Self::read_one_block). One that fails is made again
+    /// when it is needed.
+    pub async fn look_ahead(&self, to: Address, calls: &[Bytes]) {
+        let _ = self.call_each(to, calls).await;
+    }
+
+    /// From now on it decrypts no value twice. They never change, and a command needs some of them many times.
+    pub fn keep_values(&self) {
+        self.0.values.lock().get_or_insert_default();
     }
 
     /// From now on it sends and signs nothing. That is what keeps a dry run dry, whatever it calls.
@@ -163,7 +194,7 @@ impl Native {
             return Ok(());
         };
         let (rpc, own) = (self.client().rpc(), self.0.keys.own.address());
-        let wei = self.patiently(|| rpc.balance(own, Tag::Head)).await?;
+        let wei = self.patiently(|| rpc.balance(own, Tag::Latest)).await?;
         if wei < U256::from(PLENTY_WEI) {
             self.0.relayer.get_or_init(|| Fallback { url: url.clone(), has_gas: !wei.is_zero() });
         }
@@ -194,7 +225,9 @@ impl Native {
 
     /// Waits for what an interrupted process may have left on its way, so that the final state says what is done.
     pub async fn wait_for_earlier(&self) -> Result<(), Error> {
-        within(self.0.timeout, self.ledger_sender().await?.wait_for_earlier()).await.map(drop)
+        within(self.0.timeout, self.ledger_sender().await?.wait_for_earlier()).await?;
+        self.with_snapshot(|it| *it = Snapshot::default());
+        Ok(())
     }
 
     /// Creates a firm unless it exists. This key becomes its employer and its sponsor.
@@ -238,11 +271,20 @@ impl Native {
         let send = || sender.send(tx.clone()).err_into();
         let pending =
             refusing_for_good(timeout, send, || sender.simulate(&tx, Tag::Finalized).err_into()).await?;
-        within(timeout, pending.included()).await?;
+        self.begin_attesting(&within(timeout, pending.included()).await?.logs);
         drop(place);
         let logs = within(timeout, pending.finalized()).await?.logs.clone();
         self.note_change();
         Ok(logs)
+    }
+
+    /// The key nodes sign only once the request for it is final, so that wait can overlap the transaction's own.
+    fn begin_attesting(&self, logs: &[Log]) {
+        let Some(firm) = logs.last().map(|it| it.address) else { return };
+        for check in checks_in(firm, logs) {
+            let task = tokio::spawn(io::attest(self.client().clone(), check, self.0.timeout));
+            self.0.attesting.lock().insert(check, task);
+        }
     }
 
     /// For a call that anyone may send. Only the ledger knows whether this key's gas is enough for it.
@@ -288,18 +330,45 @@ impl Native {
         Ok(self.with_snapshot(|it| *it.block.get_or_insert(block)).unwrap_or(block))
     }
 
+    /// All at one final block. Those that the snapshot has are not made again.
     async fn call_each(&self, to: Address, calls: &[Bytes]) -> Result<Vec<Bytes>, RpcError> {
-        let (rpc, at) = (self.client().rpc(), self.final_block().await?);
+        let at = self.final_block().await?;
+        let known =
+            |data: &Bytes| self.with_snapshot(|it| it.outputs_at(at)?.get(&(to, data.clone())).cloned())?;
+        let known = Vec::from_iter(calls.iter().map(known));
+        let new =
+            Vec::from_iter(calls.iter().zip(&known).filter(|(_, it)| it.is_none()).map(|it| it.0.clone()));
+        let outputs = self.call_at(to, &new, at).await?;
+        let answers = new.into_iter().map(|data| (to, data)).zip(outputs.clone());
+        self.with_snapshot(|it| it.outputs_at(at).map(|it| it.extend(answers)));
+        let mut outputs = outputs.into_iter();
+        Ok(known.into_iter().filter_map(|it| it.or_else(|| outputs.next())).collect())
+    }
+
+    async fn call_at(&self, to: Address, calls: &[Bytes], at: Tag) -> Result<Vec<Bytes>, RpcError> {
+        let rpc = self.client().rpc();
         let calls: Vec<_> = calls.iter().map(|data| json!({ "to": to, "data": data })).collect();
         let outputs = match calls.len() {
-            1 => vec![None],
+            count @ (0 | 1) => vec![None; count],
             _ => rpc.batch("eth_call", calls.iter().map(|it| json!([it, at])).collect()).await?,
         };
         let alone = outputs.into_iter().zip(calls).map(async |(output, call)| match output {
             Some(output) => Ok(output),
-            None => rpc.read_state("eth_call", call, at).await,
+            None => match rpc.request("eth_call", json!([call, at])).await {
+                Err(error) if error.may_lack_the_block() && !self.has_left_behind(at).await? => {
+                    rpc.read_state("eth_call", call, at).await
+                }
+                outcome => outcome,
+            },
         });
         try_join_all(alone).await
+    }
+
+    /// A state that a backend has dropped never comes back, unlike one that it has yet to reach.
+    async fn has_left_behind(&self, block: Tag) -> Result<bool, RpcError> {
+        let rpc = self.client().rpc();
+        let (read, newest) = tokio::try_join!(rpc.header(block), rpc.header(Tag::Finalized))?;
+        Ok(newest.number >= read.number + STATES_KEPT)
     }
 
     /// A job takes dozens of reads, so a short outage must not end it. With `AsyncFn`, no caller could be spawned.
@@ -350,6 +419,7 @@ pub fn network_of(network: &veilpay_protocol::Network) -> Network {
     Network {
         chain_id,
         executor: at.executor,
+        second_executor: at.second.map(|it| it.executor),
         decryption: at.decryption,
         app_registry: at.app_registry,
         releases: at.releases,

@@ -34,19 +34,33 @@ export function columnsOf(...columns: Partial<Lines>[]): Line[][] {
 /** The columns of an export. No employer sees what was repaid. */
 export const EXPORTED = NAMES.filter((name) => name !== 'repaid')
 
+/** Each line begins with a name and an address. Staff numbers come last, if anybody has one. */
+export function listOf<Each extends Omit<WorkerLines, 'lines'>>(
+  people: Each[],
+  columns: string[],
+  cellsOf: (each: Each) => (string | number)[],
+): (string | number)[][] {
+  const hasNumbers = people.some((it) => it.number)
+  return [
+    ['name', 'address', ...columns, ...(hasNumbers ? ['staff_number'] : [])],
+    ...people.map((it) => [
+      it.name,
+      getAddress(it.worker),
+      ...cellsOf(it),
+      ...(hasNumbers ? [it.number ?? ''] : []),
+    ]),
+  ]
+}
+
 /** A table with a line for each worker, which has the columns of `more` before its figures. */
 export const tableOf = <Each extends WorkerLines>(
   lines: Each[],
   more: Record<string, (each: Each) => string | number>,
-): (string | number)[][] => [
-  ['name', 'address', ...Object.keys(more), ...EXPORTED],
-  ...lines.map((each) => [
-    each.name,
-    getAddress(each.worker),
+): (string | number)[][] =>
+  listOf(lines, [...Object.keys(more), ...EXPORTED], (each) => [
     ...Object.values(more).map((cellOf) => cellOf(each)),
     ...EXPORTED.map((name) => each.lines[name] ?? ''),
-  ]),
-]
+  ])
 
 /** Under 0.2.0, off-cycle pay of one reference could lie in runs of different days. */
 export const tableOfRegister = (lines: RegisterLine[], runs: Pick<Run, 'period'>[]) =>

@@ -2,6 +2,7 @@
 
 import {
   carryInputs,
+  executorsOf,
   getFinalHash,
   getFinalityS,
   getLedgerTime,
@@ -26,7 +27,14 @@ import {
   toHex,
 } from 'viem'
 import { explain } from '../explain.ts'
-import { finalReceipt, reasonOf, sent, UnknownOutcomeError, unknown } from '../payroll/contract.ts'
+import {
+  AMOUNT_LIMBS,
+  finalReceipt,
+  reasonOf,
+  sent,
+  UnknownOutcomeError,
+  unknown,
+} from '../payroll/contract.ts'
 import { isFirm } from '../payroll/genuine.ts'
 import { isLost, logsIn } from '../payroll/logs.ts'
 import type { Visitor } from '../session.ts'
@@ -41,8 +49,8 @@ export type Steps = { done: number; total: number }
 export type Watch = OpenWatch & {
   /** Nothing more is encrypted, signed or sent after it, but what was sent is awaited. */
   stop?: AbortSignal
-  /** Called with the width of each list of values that was encrypted. */
-  onEncrypted?: (limbs: number) => void
+  /** Called for each worker's terms, and each batch, with how many workers it may be for. */
+  onEncrypted?: (workers: number) => void
   onOpened?: (count: number) => void
   onSigned?: () => void
   /** Called with each call that has succeeded, once it is final. */
@@ -142,6 +150,7 @@ export function hostOf(keys: Keys, watch: Watch = {}) {
     network: () => ({
       chain_id: network.chainId,
       executor,
+      second_executor: executorsOf(network)[1] ?? null,
       decryption,
       app_registry: appRegistry,
       releases,
@@ -157,6 +166,10 @@ export function hostOf(keys: Keys, watch: Watch = {}) {
     },
     stage: (stage: string) => watch.onStage?.(stage),
   }
+  const logs = async (block: number, address: Address, topics: (Hex | null)[]) =>
+    logsIn(visitor, await getNewestBlock(ledger, 'finalized'), [BigInt(block)], (at) =>
+      ledger.request({ method: 'eth_getLogs', params: [{ address, topics, ...at }] }),
+    )
   const later = {
     ...keys.predecessor,
     // Each job asks before it looks at the firm, and must not find done what has been undone since.
@@ -174,16 +187,14 @@ export function hostOf(keys: Keys, watch: Watch = {}) {
       return codes
     },
     view,
-    logs: async (block: number, address: Address, topics: (Hex | null)[]) =>
-      logsIn(visitor, await getNewestBlock(ledger, 'finalized'), [BigInt(block)], (at) =>
-        ledger.request({ method: 'eth_getLogs', params: [{ address, topics, ...at }] }),
-      ),
+    logs,
     finalBlocks: async () =>
       [network.deployedAt, (await getNewestBlock(ledger, 'finalized')).number].map(Number),
     async logsBetween([first, last]: [number, number], address: Address, topics: (Hex | null)[]) {
+      if (first === last) return (await logs(first, address, topics)).map((it) => [first, it])
       const filter = { address, topics, fromBlock: toHex(first), toBlock: toHex(last) }
-      const logs = await ledger.request({ method: 'eth_getLogs', params: [filter] })
-      return logs.map((it) => [Number(it.blockNumber), it])
+      const found = await ledger.request({ method: 'eth_getLogs', params: [filter] })
+      return found.map((it) => [Number(it.blockNumber), it])
     },
     receipt: (hash: Hash) =>
       untilFound(async () => {
@@ -238,8 +249,15 @@ export function hostOf(keys: Keys, watch: Watch = {}) {
           wallet.encryptInput({ app, value: BigInt(value), limbs, sender, seed }),
         ),
       )
-      if (values[0]) watch.onEncrypted?.(values[0][1])
+      if (values[0]?.[1] === AMOUNT_LIMBS) watch.onEncrypted?.(1)
       return inputs.map(({ input }) => input)
+    },
+    async encryptBatch(app: Address, values: [string, number][], sender: Address, seed: Hex) {
+      errand.stop.throwIfAborted()
+      const amounts = values.map(([value, limbs]) => ({ value: BigInt(value), limbs }))
+      const inputs = await wallet.encryptBatch({ app, amounts, sender, seed })
+      watch.onEncrypted?.(amounts.filter((it) => it.limbs === AMOUNT_LIMBS).length)
+      return inputs
     },
     async open(reader: Address, handles: Handle[], how: 'values' | 'limbs' | 'copies') {
       const request = { account: accountOf(reader), handles, signal, onProgress }

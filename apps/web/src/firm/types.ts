@@ -17,7 +17,10 @@ export const LINE_LABELS: Record<keyof Lines, string> = {
   net: 'Net pay',
 }
 /** Of somebody who was paid before a move, some lines may be unknown. */
-export type WorkerLines = Pick<YearLine, 'worker' | 'name'> & { lines: Partial<Lines> & TaxLines }
+export type WorkerLines = Pick<YearLine, 'worker' | 'name'> & {
+  number?: string
+  lines: Partial<Lines> & TaxLines
+}
 export type TaxLines = Pick<Lines, 'gross' | 'federal' | 'state' | 'social'>
 
 /** The lines that go to a payee, in the contract's order. */

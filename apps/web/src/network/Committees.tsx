@@ -51,7 +51,8 @@ function Nodes({ kind, nodes }: { kind: string; nodes: Health[] }) {
   )
 }
 
-function OperatorTile({ index, address, health, blocksBehind, backlog, disagreements }: Operator) {
+function OperatorTile(operator: Operator) {
+  const { index, address, health, blocksBehind, backlog, disagreements, marks } = operator
   const isLagging = (blocksBehind ?? 0) >= LAGGING_BLOCKS
   const tone = disagreements > 0 ? 'bad' : isLagging ? 'warn' : TONES[health]
   return (
@@ -65,11 +66,12 @@ function OperatorTile({ index, address, health, blocksBehind, backlog, disagreem
         </span>
       )}
       {disagreements > 0 && <span class="flag">{plural(disagreements, 'wrong vote')}</span>}
+      {marks > 0 && <span class="flag">Marked by {plural(marks, 'key node')}</span>}
     </li>
   )
 }
 
-export function OperatorsCard({ network, now: { operators, operatorQuorum } }: Props) {
+export function OperatorsCard({ network, now: { operators, operatorQuorum, spares } }: Props) {
   const nodes = operators.map(({ health }) => health)
   return (
     <Card
@@ -81,6 +83,19 @@ export function OperatorsCard({ network, now: { operators, operatorQuorum } }: P
           <OperatorTile key={operator.index} {...operator} />
         ))}
       </ul>
+      <div class="row apart">
+        <h3>Spares</h3>
+        {spares.length === 0 && (
+          <span class="muted">None, so only a person can replace an operator.</span>
+        )}
+        <ul class="nodes">
+          {spares.map(({ address, ready }, place) => (
+            <li key={address} class={`badge ${ready ? 'good' : 'warn'}`} title={address}>
+              Spare {place}: {ready ? 'ready' : 'not ready'}
+            </li>
+          ))}
+        </ul>
+      </div>
       {operators.every(({ disagreements }) => disagreements === 0) && (
         <p class="muted">No operator has signed a vote that disagrees with the quorum.</p>
       )}

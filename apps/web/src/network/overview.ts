@@ -15,11 +15,16 @@ type OperatorStatus = {
   disagreements: Record<number, number>
 }
 
+export type Spare = { address: string; ready: boolean }
+
 type KeyNodeStatus = {
   ready: boolean
   operators_up?: number
   /** By seat: `voting`, `unreached`, `silent` or `lying`. */
   operators?: string[]
+  /** The seats that it would give to spares. */
+  marked?: number[]
+  spares?: Spare[]
   wrong_votes: number[]
 }
 
@@ -58,6 +63,8 @@ export type Operator = {
   resolved?: number
   /** The most wrong votes or checkpoints of its that any one node has seen. */
   disagreements: number
+  /** The key nodes that would give its seat to a spare, if they are more than may be bad. */
+  marks: number
 }
 
 export type Snapshot = {
@@ -70,6 +77,7 @@ export type Snapshot = {
   finalized: number
   recordedThrough: number
   operators: Operator[]
+  spares: Spare[]
   /** A committee may have changed since the network file was made. Zero if the gateway does not say. */
   operatorQuorum: number
   keyThreshold: number
@@ -113,12 +121,32 @@ function healthOf(
 const rollOf = ({ status }: Member<KeyNodeStatus>) =>
   Array.isArray(status?.operators) && status.operators.length > 0 ? status.operators : undefined
 
+const mayBeBad = ({ key_nodes, key_threshold }: Overview) =>
+  Math.max(0, key_nodes.length - figure(key_threshold))
+
+const listOf = <Item>(field: Item[] | undefined) => (Array.isArray(field) ? field : [])
+
 /** It takes more key nodes than may be bad to say that an operator's votes are wrong, or do not come. */
-function healthByVotes({ key_nodes, key_threshold }: Overview, seat: number): Health {
-  const mayBeBad = Math.max(0, key_nodes.length - figure(key_threshold))
-  const said = key_nodes.flatMap((node) => rollOf(node)?.[seat] ?? [])
-  if (said.filter((word) => word === 'lying').length > mayBeBad) return 'lying'
-  return said.filter((word) => word !== 'voting').length > mayBeBad ? 'not voting' : 'up'
+function healthByVotes(overview: Overview, seat: number): Health {
+  const said = overview.key_nodes.flatMap((node) => rollOf(node)?.[seat] ?? [])
+  if (said.filter((word) => word === 'lying').length > mayBeBad(overview)) return 'lying'
+  return said.filter((word) => word !== 'voting').length > mayBeBad(overview) ? 'not voting' : 'up'
+}
+
+function marksOf(overview: Overview, seat: number): number {
+  const marking = statuses(overview.key_nodes).filter(({ marked }) => listOf(marked).includes(seat))
+  return marking.length > mayBeBad(overview) ? marking.length : 0
+}
+
+/** Those that an honest key node must have named. One gets a seat only if a threshold find it ready. */
+function sparesOf(overview: Overview): Spare[] {
+  const lists = statuses(overview.key_nodes).map(({ spares }) => listOf<Spare | null>(spares))
+  const named = new Set(lists.flat().flatMap((spare) => spare?.address ?? []))
+  return [...named].flatMap((address) => {
+    const said = lists.flatMap((list) => list.find((spare) => spare?.address === address) ?? [])
+    const ready = said.filter((it) => it.ready === true).length >= figure(overview.key_threshold)
+    return said.length > mayBeBad(overview) ? { address, ready } : []
+  })
 }
 
 function operatorsOf(overview: Overview): Operator[] {
@@ -135,6 +163,7 @@ function operatorsOf(overview: Overview): Operator[] {
       address,
       health: health === 'up' ? healthByVotes(overview, index) : health,
       disagreements: Math.max(0, ...accusations.map((counts) => figure(counts?.[index]))),
+      marks: marksOf(overview, index),
       ...(status && {
         blocksBehind: Math.max(0, figure(gateway.head) - figure(status.head)),
         backlog: figure(status.backlog),
@@ -206,6 +235,7 @@ export function extend(
       statuses(overview.operators).map((status) => figure(status.recorded_through)),
     ),
     operators,
+    spares: sparesOf(overview),
     operatorQuorum: figure(overview.operator_quorum),
     keyThreshold: figure(overview.key_threshold),
     keyNodes,

@@ -36,8 +36,8 @@ export type History = {
   periods?: () => Promise<string[]>
   /** What the firm disclosed before it moved. */
   beforeMove?: () => Promise<Disclosure[]>
-  lastPaidAt: (at: At) => Promise<bigint>
-  postings: (at: At) => Promise<(Payment & { args: { previousPaidAt: bigint | number } })[]>
+  /** Reversals are among them. */
+  payments: (head: BlockId) => Promise<Payment[]>
   taxGrants: (at: At) => Promise<(Logged & Position & { args: TaxGrant })[]>
   /** Revocations are among them, and have no figures. */
   auditChanges: (at: At) => Promise<(Logged & (Audit | { args: { remaining: bigint } }))[]>
@@ -76,19 +76,6 @@ export function auditsOf(
   })
 }
 
-/** Each names the block of the one before. Held runs take postings in any order, so none can end the search. */
-async function readPayments(session: Session, history: History, head: BlockId) {
-  const payments: Payment[] = []
-  let height = await untilFound(() => history.lastPaidAt({ blockHash: head.hash }))
-  while (height > 0n) {
-    const logs = await logsIn(session, head, [height], history.postings)
-    if (!logs[0]) throw new Error(LOST_LOGS)
-    payments.unshift(...logs)
-    height = BigInt(logs[0].args.previousPaidAt)
-  }
-  return payments
-}
-
 export function historyOf(session: Session, account = session.address): History {
   const { ledger, firm: address } = session
   const ofWorker = { address, abi: payrollAbi, args: { worker: account }, strict: true } as const
@@ -98,8 +85,20 @@ export function historyOf(session: Session, account = session.address): History 
   ] as const
   return {
     account,
-    lastPaidAt: async (at) => (await payrollOf(session).read.workerOf([account], at)).paidAt,
-    postings: (at) => ledger.getContractEvents({ ...ofWorker, eventName: 'Paid', ...at }),
+    // Each names the block of the one before.
+    async payments(head) {
+      const payments: Payment[] = []
+      const record = () => payrollOf(session).read.workerOf([account], { blockHash: head.hash })
+      for (let height = (await untilFound(record)).paidAt; height > 0n; ) {
+        const logs = await logsIn(session, head, [height], (at) =>
+          ledger.getContractEvents({ ...ofWorker, eventName: 'Paid', ...at }),
+        )
+        if (!logs[0]) throw new Error(LOST_LOGS)
+        payments.unshift(...logs)
+        height = BigInt(logs[0].args.previousPaidAt)
+      }
+      return payments
+    },
     taxGrants: (at) =>
       ledger.getContractEvents({ ...ofWorker, eventName: 'TaxAuthorityGranted', ...at }),
     auditChanges: (at) => ledger.getLogs({ address, events, strict: true, ...at }),
@@ -139,7 +138,7 @@ export function followDisclosures(session: Session, history: History): () => Pro
     ].join()
     if (blocks === known.blocks) return known.disclosures
 
-    const payments = audits.length > 0 ? await readPayments(session, history, head) : []
+    const payments = audits.length > 0 ? await history.payments(head) : []
     const periods = audits.length > 0 ? await history.periods?.() : []
     const ofTaxes = taxes.map(({ args: { authority, year, figures }, blockNumber }) => ({
       reader: authority,

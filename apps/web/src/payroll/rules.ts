@@ -13,6 +13,7 @@ export type Problem = { line: number; message: string }
 
 export const FIELD_LABELS = {
   address: 'Address',
+  staff_number: 'Staff number',
   name: 'Name',
   salary: 'Salary',
   limit: 'Credit limit',
@@ -30,6 +31,9 @@ export const FIELD_LABELS = {
   garnishment: 'Garnishment',
   deductions: 'Other deductions',
   reimbursement: 'Reimbursement',
+  status: 'Status',
+  effective_date: 'Effective date',
+  last_day: 'Last day',
 } satisfies Partial<Record<rust.Field, string>>
 /** Those whose column a clerk can choose. */
 export type Field = keyof typeof FIELD_LABELS

@@ -5,6 +5,7 @@ import {
   executorAbi,
   getNewestBlock,
   type Handle,
+  newestContracts,
   readNewest,
   type Token,
 } from '@veilpay/sdk'
@@ -93,7 +94,8 @@ export const secretAmountsOf = (lines: Line[]): Handle[] =>
 export async function openableLines<T extends Line>(visitor: Visitor, lines: T[]): Promise<T[]> {
   const { ledger, network, reader } = visitor
   if (!reader) return lines
-  const executor = { address: network.contracts.executor, abi: executorAbi } as const
+  const { executor: address } = await newestContracts(ledger, network)
+  const executor = { address, abi: executorAbi } as const
   const canRead = await readNewest(ledger, 'finalized', (at) =>
     Promise.all(
       lines.map(({ amount }) =>

@@ -61,7 +61,7 @@ test('the net pay shows while the other lines are held up, and does not change w
     letThrough = resolve
   })
   await page.route('**/v1/decrypt', async (route) => {
-    if (route.request().postDataJSON().request.handles.length > 1) await held
+    if (route.request().postDataJSON().ask.direct.reads[0].handles.length > 1) await held
     await route.continue()
   })
   await press(page, 'Open payslip')

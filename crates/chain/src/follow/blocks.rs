@@ -21,7 +21,7 @@ pub enum Scope {
         /// The ledger's, which every handle hashes.
         chain_id: u64,
     },
-    /// Leaves out programs, which are nearly all of a block.
+    /// Leaves out operations, which are nearly all of a block. A table keeps its grants and marks.
     WithoutPrograms,
 }
 
@@ -75,11 +75,14 @@ impl GasLimiter {
 }
 
 fn check_handles(block: &Block, chain_id: u64, executor: Address) -> Result<(), RpcError> {
-    let is_derived = |program: &Program| {
-        let mut computations = program.computations.iter();
-        computations.all(|it| it.operation.handle(chain_id, executor, program.app) == Ok(it.result))
+    let is_derived = |event: &Event| match event {
+        Event::Program(Program { app, computations, .. }) => {
+            computations.iter().all(|it| it.operation.handle(chain_id, executor, *app) == Ok(it.result))
+        }
+        Event::Table(ran) => ran.grants.table.is_derived(chain_id, executor),
+        _ => true,
     };
-    match block.programs().all(is_derived) {
+    match block.events.iter().all(is_derived) {
         true => Ok(()),
         false => Err(RpcError::malformed("a handle does not follow from its operation")),
     }
@@ -106,6 +109,8 @@ impl Rpc {
         let receipts = self.receipts(&header).await?;
         let Header { number, hash, parent, timestamp, .. } = header;
         let size_bytes = receipts.size_bytes();
+        let decode =
+            if scope == Scope::WithoutPrograms { Event::decode_without_programs } else { Event::decode };
         let decoded = off_thread(move || {
             let (mut events, mut records) = (Vec::new(), Vec::new());
             for receipt in receipts.iter() {
@@ -113,8 +118,8 @@ impl Rpc {
                     let log = log?;
                     if let Some(record) = Record::decode(&contracts, number, &log) {
                         records.push(record);
-                    } else if scope != Scope::WithoutPrograms || !Event::is_program(log.topics()) {
-                        let event = Event::decode(&contracts, log.address, log.topics(), log.data);
+                    } else {
+                        let event = decode(&contracts, log.address, log.topics(), log.data);
                         events.extend(event.map_err(RpcError::malformed)?);
                     }
                 }

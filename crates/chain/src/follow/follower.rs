@@ -146,6 +146,11 @@ impl<B: Linked> Follower<B> {
             && !self.by_hash.contains_key(&block.hash)
     }
 
+    /// Whether a block that the ledger has announced is worth downloading before the tips have come to it.
+    pub fn expects(&self, block: BlockId) -> bool {
+        block.number <= self.head().number + CATCH_UP_WINDOW && self.lacks(block)
+    }
+
     /// The block with this hash, if it is here and not finalized yet. A follower that falls behind comes to want by their
     /// heights the blocks that it has fetched by their hashes, and must not fall further by fetching them again.
     pub fn held(&self, hash: B256) -> Option<Arc<B>> {

@@ -12,8 +12,8 @@ use veilpay_protocol::{Block, BlockId, ChainUpdate, Network};
 
 pub use blocks::{GasLimiter, LogBlock, Scope, TxLog};
 pub use follower::{FollowError, Follower, Linked, Tips, Want};
-pub(crate) use shell::follow_with;
 pub use shell::warn_of_a_shorter_chain;
+pub(crate) use shell::{Needs, follow_with};
 
 use crate::{RawLog, Rpc};
 
@@ -47,7 +47,7 @@ impl Start {
 /// Follows the network's events after a finalized block, or from its deployment.
 pub fn follow(rpc: Rpc, network: &Network, scope: Scope, after: Option<BlockId>) -> Updates {
     let contracts = network.contracts;
-    follow_with(rpc, Start::resume(network, after), move |rpc, header| async move {
+    follow_with(rpc, Start::resume(network, after), Needs::OnlyReceipts, move |rpc, header| async move {
         Ok(rpc.decode_block(header, contracts, scope).await?.0)
     })
 }
@@ -59,7 +59,7 @@ pub fn follow_logs(
     start: Start,
 ) -> Updates<LogBlock> {
     let keep = Arc::new(keep);
-    follow_with(rpc, start, move |rpc, header| {
+    follow_with(rpc, start, Needs::Transactions, move |rpc, header| {
         let keep = keep.clone();
         async move { rpc.log_block(header, move |log| keep(log)).await }
     })

@@ -23,10 +23,19 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 type Deliveries<B> = mpsc::Sender<Result<Delivery<B>, FollowError>>;
 
+/// What a consumer needs of a header to read its block.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Needs {
+    Transactions,
+    /// An announcement has enough, so a block takes one round trip where it would take three.
+    OnlyReceipts,
+}
+
 /// Follows the chain, with `load` to make each header into whatever the consumer wants of its block.
 pub(crate) fn follow_with<B, F>(
     rpc: Rpc,
     start: Start,
+    needs: Needs,
     load: impl Fn(Rpc, Header) -> F + Send + Sync + 'static,
 ) -> Updates<B>
 where
@@ -36,11 +45,15 @@ where
     let rpc = rpc.for_following();
     let (sender, deliveries) = mpsc::channel(QUEUED_UPDATES);
     let (tips, ledger) = watch::channel(None);
+    let (announce, mut announced) = mpsc::channel(QUEUED_UPDATES);
+    if needs == Needs::Transactions {
+        announced.close();
+    }
     tokio::spawn(async move {
         tokio::select! {
             () = sender.closed() => {}
-            () = watch_tips(&rpc, &tips) => {}
-            Err(fatal) = drive(&rpc, start, load, tips.subscribe(), &sender) => {
+            () = watch_tips(&rpc, &tips, &announce) => {}
+            Err(fatal) = drive(&rpc, start, load, tips.subscribe(), announced, &sender) => {
                 error!(%fatal, "ALARM: the ledger broke finality; no longer following it");
                 let _ = sender.send(Err(fatal)).await;
             }
@@ -54,6 +67,7 @@ async fn drive<B, F>(
     start: Start,
     load: impl Fn(Rpc, Header) -> F,
     mut tips: watch::Receiver<Option<Tips>>,
+    mut announced: mpsc::Receiver<Header>,
     deliveries: &Deliveries<B>,
 ) -> Result<(), FollowError>
 where
@@ -83,6 +97,12 @@ where
                     warn_of_a_shorter_chain(ours);
                 }
                 updates = follower.on_tips(now)?;
+            }
+            Some(header) = announced.recv() => {
+                let want = Want::Hash(header.hash);
+                if follower.expects(header.id()) && under_way.insert(want) {
+                    headers.spawn(std::future::ready((want, Some(header))));
+                }
             }
             Some(Ok((want, header))) = headers.join_next() => match header {
                 Some(header @ Header { number, parent: hash, .. }) => {
@@ -119,6 +139,9 @@ where
         }
         let count = updates.len();
         for (index, update) in updates.into_iter().enumerate() {
+            if let ChainUpdate::Finalize(block) = update {
+                rpc.keep_final_hash(block);
+            }
             position.apply(&update);
             position.is_settled = index + 1 == count && follower.is_at_head();
             let _ = deliveries.send(Ok(Delivery { update, position })).await;

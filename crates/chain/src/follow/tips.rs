@@ -1,20 +1,20 @@
 //! Keeps track of the ledger's head and finalized block.
 //!
-//! Tips are always read over HTTP. A `newHeads` subscription only says when to read them, so one that is
-//! missing or has silently died costs a polling interval and nothing else. While it works, polling begins only when
-//! the next block is overdue.
+//! Tips are always read over HTTP. A `newHeads` subscription only says when to read them, and what to download
+//! meanwhile, so one that is missing or has silently died costs time and nothing else. While it works, polling begins
+//! only when the next block is overdue.
 
 use std::time::Duration;
 
 use futures::{SinkExt, StreamExt};
-use serde_json::json;
-use tokio::sync::{Notify, watch};
+use serde_json::{Value, json};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_tungstenite::tungstenite::Message;
 use tracing::{debug, info, warn};
 
 use super::{Tips, warn_of_a_shorter_chain};
-use crate::{Rpc, RpcError};
+use crate::{Header, Rpc, RpcError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A ledger may announce a head just before finality moves with it, so polls start this close and then double.
@@ -24,12 +24,17 @@ const STANDSTILL: Duration = Duration::from_secs(15);
 const SUBSCRIPTION_SILENCE: Duration = Duration::from_secs(5);
 const RESUBSCRIBE_DELAY: Duration = Duration::from_secs(1);
 
-/// Publishes the tips whenever they change, for as long as this future is polled.
-pub(super) async fn watch_tips(rpc: &Rpc, tips: &watch::Sender<Option<Tips>>) {
+/// Publishes the tips whenever they change, for as long as this future is polled. `announced` gets the headers for
+/// which it has room, without their transactions.
+pub(super) async fn watch_tips(
+    rpc: &Rpc,
+    tips: &watch::Sender<Option<Tips>>,
+    announced: &mpsc::Sender<Header>,
+) {
     let new_head = Notify::new();
     let subscribe = async {
         loop {
-            if let Err(error) = subscribe(rpc, &new_head).await {
+            if let Err(error) = subscribe(rpc, &new_head, announced).await {
                 debug!(%error, "no newHeads subscription; polling meanwhile");
             }
             sleep(RESUBSCRIBE_DELAY).await;
@@ -90,10 +95,14 @@ async fn poll(rpc: &Rpc, new_head: &Notify, tips: &watch::Sender<Option<Tips>>) 
     }
 }
 
-async fn subscribe(rpc: &Rpc, new_head: &Notify) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
+async fn subscribe(
+    rpc: &Rpc,
+    new_head: &Notify,
+    announced: &mpsc::Sender<Header>,
+) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
     let endpoint = rpc.url();
     let connect = veilpay_transport::websocket::connect(endpoint, None, Default::default());
-    let (mut socket, _) = timeout(SUBSCRIPTION_SILENCE, connect).await??;
+    let (mut socket, _) = timeout(STANDSTILL, connect).await??;
     let call = json!({ "jsonrpc": "2.0", "id": 0, "method": "eth_subscribe", "params": ["newHeads"] });
     socket.send(Message::text(call.to_string())).await?;
     // Another replica may announce a block before the one that is polled has it.
@@ -105,8 +114,18 @@ async fn subscribe(rpc: &Rpc, new_head: &Notify) -> Result<(), Box<dyn std::erro
                 timeout(SUBSCRIPTION_SILENCE, socket.next()).await?
             }
         };
-        message.ok_or("the ledger closed it")??;
+        let message = message.ok_or("the ledger closed it")??;
         new_head.notify_one();
+        if let Some(header) = header_in(message) {
+            let _ = announced.try_send(header);
+        }
     }
     Ok(())
+}
+
+fn header_in(announcement: Message) -> Option<Header> {
+    let mut announcement: Value = serde_json::from_slice(&announcement.into_data()).ok()?;
+    let mut header = announcement.pointer_mut("/params/result")?.take();
+    header.as_object_mut()?.insert("transactions".into(), json!([]));
+    serde_json::from_value(header).ok()
 }

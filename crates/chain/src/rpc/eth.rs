@@ -119,7 +119,7 @@ impl Rpc {
     }
 
     async fn download_receipts(&self, header: &Header) -> Result<Receipts, RpcError> {
-        if header.transactions.is_empty() {
+        if header.receipts_root == alloy_trie::EMPTY_ROOT_HASH {
             return Receipts::checked(Vec::new(), header.receipts_root);
         }
         let (root, params) = (header.receipts_root, json!([header.hash]));

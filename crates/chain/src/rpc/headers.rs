@@ -148,14 +148,30 @@ impl Rpc {
         if header.number == number { Ok(header) } else { Err(RpcError::malformed("it named another block")) }
     }
 
+    /// The final blocks at these heights, in two round trips. Each but the last is known by being the next one's parent.
+    pub async fn final_headers(&self, numbers: RangeInclusive<u64>) -> Result<Vec<Header>, RpcError> {
+        let (first, last) = numbers.into_inner();
+        let params = (first..last).map(|number| json!([U64::from(number), false])).collect();
+        let (earlier, last) =
+            tokio::try_join!(self.batch::<Header>(BY_NUMBER, params), self.final_header(last))?;
+        let headers: Option<Vec<_>> = earlier.into_iter().chain([Some(last)]).collect();
+        let is_parent = |a: &Header, b: &Header| a.hash == b.parent && a.number + 1 == b.number;
+        headers.filter(|headers| headers.is_sorted_by(is_parent)).ok_or(RpcError::Missing)
+    }
+
     /// The hash of [`Self::final_header`], from memory if it is recent. So it cannot show that finality was broken.
     pub(crate) async fn final_hash(&self, number: u64) -> Result<B256, RpcError> {
         if let Some(&hash) = self.endpoint.furthest.lock().final_hashes.get(&number) {
             return Ok(hash);
         }
         let hash = self.endpoint.final_hashes.get(&Calls(self), number).await?;
-        self.endpoint.furthest.lock().keep_final_hash(BlockId { number, hash });
+        self.keep_final_hash(BlockId { number, hash });
         Ok(hash)
+    }
+
+    /// Spares [`Self::final_hash`] its call for a block that is known to be final.
+    pub(crate) fn keep_final_hash(&self, block: BlockId) {
+        self.endpoint.furthest.lock().keep_final_hash(block);
     }
 
     /// The lower of `number` and the finalized height. It makes no call if that block is known to be final.

@@ -46,6 +46,10 @@ const INLINE_PARSE_BYTES: usize = 16 << 10;
 /// How often a read is repeated in the hope of a backend that is not stale. With half of them stale, one read in
 /// 30 million gives up. The pauses add up to 138 ms.
 const RETRIES_WHILE_MISSING: u32 = 24;
+/// Over a slow link it stops after this long, and so many. The block may be gone for good, and the caller needs time
+/// to move to a newer one.
+const MISSING_FOR: Duration = Duration::from_secs(5);
+const LEAST_RETRIES: u32 = 4;
 const RETRY_PAUSE_STEP: Duration = Duration::from_micros(500);
 
 /// A ledger's endpoint, or those of its replicas. Clones share their connections, and a limit on the calls in flight.
@@ -289,9 +293,11 @@ pub async fn until_found<T, F>(read: impl Fn() -> F) -> Result<T, RpcError>
 where
     F: Future<Output = Result<T, RpcError>>,
 {
+    let deadline = Instant::now() + MISSING_FOR;
     for retry in 0..RETRIES_WHILE_MISSING {
         match read().await {
-            Err(error) if error.may_lack_the_block() => {}
+            Err(error)
+                if error.may_lack_the_block() && (retry < LEAST_RETRIES || Instant::now() < deadline) => {}
             outcome => return outcome,
         }
         sleep(RETRY_PAUSE_STEP * retry).await;
@@ -344,6 +350,19 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_block_that_is_gone_is_given_up_within_seconds_over_a_slow_link_too() {
+        for (round_trip_ms, expected) in [(1, 25), (700, 8), (10_000, 5)] {
+            let calls = std::cell::Cell::new(0);
+            let read = || async {
+                calls.set(calls.get() + 1);
+                sleep(Duration::from_millis(round_trip_ms)).await;
+                Err::<(), _>(RpcError::Missing)
+            };
+            assert_eq!((until_found(read).await, calls.get()), (Err(RpcError::Missing), expected));
+        }
+    }
 
     #[test]
     fn a_compressed_reply_reads_like_a_plain_one() {

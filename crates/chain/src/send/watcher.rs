@@ -12,7 +12,7 @@ use super::account::Account;
 use super::fees::{Market, max_fee_gwei};
 use super::repair::Repairer;
 use super::shared::Shared;
-use crate::follow::follow_with;
+use crate::follow::{Needs, follow_with};
 use crate::{FollowError, Header, Linked, Rpc, RpcError, Start, Updates};
 
 const PRIORITY_FEE_REFRESH_BLOCKS: u64 = 64;
@@ -56,9 +56,10 @@ impl Watcher {
         let market = Market { base_fee_wei, priority_fee_wei, max_fee_gwei, tip_doublings: 0 };
         let shared = Arc::new(Shared::new(rpc.clone(), chain_id, head.number, market));
         let weak = Arc::downgrade(&shared);
-        let updates = follow_with(rpc, Start::After(finalized.id()), move |rpc, header| {
-            load(weak.clone(), rpc, header)
-        });
+        let updates =
+            follow_with(rpc, Start::After(finalized.id()), Needs::Transactions, move |rpc, header| {
+                load(weak.clone(), rpc, header)
+            });
         let accounts = Accounts::default();
         tokio::spawn(watch(Arc::downgrade(&shared), accounts.clone(), updates));
         Ok(Self { shared, accounts })

@@ -1,11 +1,14 @@
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use alloy_primitives::{Address, B256};
 use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
-use veilpay_chain::{FollowError, RawLog, Rpc, Start, Tag, follow_logs};
-use veilpay_protocol::{BlockId, ChainUpdate};
+use veilpay_chain::{FollowError, RawLog, Rpc, Scope, Start, Tag, follow, follow_logs};
+use veilpay_protocol::{BlockId, ChainUpdate, Network};
 
 use crate::harness::{Bench, Notes, deploy_echo, eventually, note};
 use crate::proxy::{self, Handling};
@@ -87,4 +90,57 @@ async fn a_follower_that_finality_overtakes_reads_no_block_twice() {
 
     eventually(heard.wait_for(|&finalized| finalized >= second.number)).await.unwrap();
     assert_eq!(*read.borrow(), [1, 2]);
+}
+
+/// A link to the ledger that counts how often a method is called over it.
+async fn counting(bench: &Bench, method: &'static str) -> (Rpc, Arc<AtomicUsize>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let rpc = Rpc::new(format!("http://{}", listener.local_addr().unwrap())).unwrap();
+    let (address, calls) = (bench.ledger.addr(), Arc::new(AtomicUsize::new(0)));
+    let carry = move |mut caller: TcpStream, calls: Arc<AtomicUsize>| async move {
+        let mut ledger = TcpStream::connect(address).await?;
+        let ((mut from_caller, mut to_caller), (mut from_ledger, mut to_ledger)) =
+            (caller.split(), ledger.split());
+        let send = async {
+            let mut bytes = Vec::with_capacity(1 << 16);
+            while from_caller.read_buf(&mut bytes).await? > 0 {
+                calls.fetch_add(String::from_utf8_lossy(&bytes).matches(method).count(), Ordering::Relaxed);
+                to_ledger.write_all(&bytes).await?;
+                bytes.clear();
+            }
+            Ok(())
+        };
+        tokio::try_join!(send, tokio::io::copy(&mut from_ledger, &mut to_caller))
+    };
+    let counted = calls.clone();
+    tokio::spawn(async move {
+        while let Ok((caller, _)) = listener.accept().await {
+            tokio::spawn(carry(caller, counted.clone()));
+        }
+    });
+    (rpc, calls)
+}
+
+/// Each call is a round trip, and five of them in a row made a slow operator's votes half a minute late.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_at_the_head_reads_a_block_without_asking_for_its_header() {
+    let bench = Bench::start().await;
+    let sender = bench.sender().await;
+    let echo = deploy_echo(&sender).await;
+    let (rpc, headers) = counting(&bench, "eth_getBlockByHash").await;
+    let mut updates = follow(rpc, &Network::default(), Scope::All, None);
+    while !updates.caught_up() {
+        eventually(updates.recv()).await.unwrap().unwrap();
+    }
+
+    let (before, mut blocks) = (headers.load(Ordering::Relaxed), 0);
+    while blocks < 100 {
+        if let ChainUpdate::Commit(_) = eventually(updates.recv()).await.unwrap().unwrap() {
+            sender.send(note(echo, blocks)).await.unwrap();
+            blocks += 1;
+        }
+    }
+    // A poll can overtake an announcement.
+    let asked = headers.load(Ordering::Relaxed) - before;
+    assert!(asked < 50, "it asked for {asked} headers of 100");
 }

@@ -4,8 +4,10 @@
 //! maker knows each limb's randomness, so that nobody can pass off another's ciphertext as their own
 //! and have it decrypted. Both proofs are bound to the key, chain, contracts and sender.
 //!
-//! There are two formats, which the length tells apart. Both begin with the ciphertext.
+//! There are two formats, which the length tells apart. Both begin with the ciphertext. A table's inputs share their
+//! proofs, in a format of their own.
 
+mod batch;
 mod v1;
 pub(crate) mod v2;
 
@@ -18,6 +20,8 @@ use crate::keys::PublicKey;
 use crate::proved_limbs::{self, Parsed, Witness};
 use crate::range_proof::Range;
 use crate::{Ciphertext, Error, LIMB_BYTES, MAX_LIMBS, PublicKeys, Result};
+
+pub use batch::{MAX_BATCH_LIMBS, batch_len};
 
 const LIMB_BITS: usize = 8;
 
@@ -149,12 +153,15 @@ impl InputKey {
 }
 
 pub(crate) fn witness(value: u64, limbs: u8, rng: &mut impl CryptoRngCore) -> Result<Witness> {
+    Ok(Witness::new(digits(value, limbs)?.collect(), (0..limbs).map(|_| Scalar::random(rng)).collect()))
+}
+
+fn digits(value: u64, limbs: u8) -> Result<impl Iterator<Item = u64>> {
     check_width(limbs)?;
     if u128::from(value) >> (8 * limbs) != 0 {
         return Err(Error::OutOfRange { limbs });
     }
-    let digits = value.to_le_bytes().into_iter().take(limbs.into()).map(u64::from).collect();
-    Ok(Witness::new(digits, (0..limbs).map(|_| Scalar::random(rng)).collect()))
+    Ok(value.to_le_bytes().into_iter().take(limbs.into()).map(u64::from))
 }
 
 fn check_width(limbs: u8) -> Result<()> {

@@ -16,7 +16,7 @@ use crate::proved_limbs::{Opening, Statement, proved_len};
 
 pub const TAG_BYTES: usize = 8;
 
-static H: LazyLock<PublicKey> = LazyLock::new(|| {
+pub static H: LazyLock<PublicKey> = LazyLock::new(|| {
     RistrettoPoint::from_uniform_bytes(&Sha512::digest(b"veilpay/input/v2/H").into()).into()
 });
 
@@ -47,20 +47,22 @@ pub fn statement<'a>(
 /// `input` without its tag, if that is right.
 pub fn untagged<'a>(input: &'a [u8], limbs: u8, context: &InputContext) -> Option<&'a [u8]> {
     let (body, given) = input.split_last_chunk()?;
-    (*given == tag(body, limbs, context)).then_some(body)
+    (*given == tag(body, limbs.into(), context)).then_some(body)
 }
 
 /// `body` with its tag.
 pub fn tagged(body: &[u8], limbs: u8, context: &InputContext) -> Vec<u8> {
-    [body, &tag(body, limbs, context)].concat()
+    [body, &tag(body, limbs.into(), context)].concat()
 }
 
 /// What a contract can check, so that an honest mistake reverts. Anyone can make it, so it proves nothing.
 /// It is of `abi.encode(chainId, executor, app, sender, limbs, keccak256(body))`.
-fn tag(body: &[u8], limbs: u8, context: &InputContext) -> [u8; TAG_BYTES] {
+pub fn tag(body: &[u8], limbs: u64, context: &InputContext) -> [u8; TAG_BYTES] {
     let InputContext { chain_id, executor, app, sender } = context;
     let mut hash = Keccak256::new();
-    for field in [&chain_id.to_be_bytes()[..], executor, app, sender, &[limbs], &Keccak256::digest(body)] {
+    for field in
+        [&chain_id.to_be_bytes()[..], executor, app, sender, &limbs.to_be_bytes(), &Keccak256::digest(body)]
+    {
         hash.update(&[0; WORD][field.len()..]);
         hash.update(field);
     }

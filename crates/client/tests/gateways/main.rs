@@ -1,6 +1,8 @@
 //! The client against gateways and key nodes that misbehave.
 
 mod epochs;
+mod liars;
+mod permits;
 mod sockets;
 mod streams;
 mod work;
@@ -21,7 +23,7 @@ use veilpay_client::{AppCode, Client, Error, HandleStage, HandleStatus, Opened, 
 use veilpay_protocol::checkpoint::{BatchId, InclusionProof};
 use veilpay_protocol::gateway::{CLAIMS_PATH, ClaimReply, DecryptCall, ProblemKind, Stage};
 use veilpay_protocol::{Digest, Handle, Signature, plaintext_hash};
-use world::{Conduct, FINALIZED, HEAD, Ledger, VALUE, World, held, reader, streamed};
+use world::{Conduct, FINALIZED, HEAD, Ledger, VALUE, World, held, reader, reads_of, streamed};
 
 /// For calls that can only time out. Any one reply within it settles the error.
 const BRIEFLY: Duration = Duration::from_secs(4);
@@ -51,11 +53,11 @@ async fn lying_key_nodes_are_named_and_passed_over_and_an_unsigned_lie_names_no_
     let gateway = world.gateway(move |world, call| Ok(world.reply(&call, conduct)));
     let client = world.client(Ledger::default(), [gateway]).await;
     let signers = Arc::new(Mutex::new(BTreeSet::new()));
-    let (network, proved) = (client.network().clone(), signers.clone());
-    let client = client.on_lie(move |id, _, answer| _ = proved.lock().insert(answer.signer(&network, id)));
+    let told = signers.clone();
+    let client = client.on_lie(move |_, seat, share| _ = told.lock().insert((seat, share.key_node)));
     assert_eq!(read(&client, &world).await.unwrap().key_nodes, [1, 2, 4, 6, 7, 8, 10, 11, 12]);
     assert_eq!(client.lying_key_nodes(), [0, 3, 9]);
-    assert_eq!(*signers.lock(), [0, 3, 9].map(Some).into());
+    assert_eq!(*signers.lock(), [0, 3, 9].map(|seat| (seat, seat)).into());
 }
 
 #[tokio::test]
@@ -162,7 +164,7 @@ async fn a_gateway_that_is_silent_or_talks_nonsense_is_left() {
 async fn a_gateway_that_claims_one_stage_for_ever_is_left() {
     let world = World::new();
     for stage in [Stage::Queued, Stage::NotFinal, Stage::Computing, Stage::TooFewKeyNodes, Stage::Ready] {
-        survives(&world, world.gateway(move |world, call| Ok(world.at(&call, stage)))).await;
+        survives(&world, world.gateway(move |world, _| Ok(world.at(stage)))).await;
     }
 }
 
@@ -205,32 +207,22 @@ async fn the_network_key_is_taken_from_a_final_block() {
 }
 
 #[tokio::test]
-async fn a_ledger_whose_clock_was_once_far_ahead_stops_no_read() {
-    const YEAR_2100: u64 = 4_102_444_800;
-    let world = World::new();
-    let gateway = world.gateway(|world, call| match call.request.expiry < YEAR_2100 {
-        true => Err(ProblemKind::Expired),
-        false => Ok(world.reply(&call, |_| Conduct::Honest)),
-    });
-    let client = world.client(Ledger { timestamp: YEAR_2100, ..Ledger::default() }, [gateway]).await;
-    read(&client, &world).await.unwrap();
-}
-
-#[tokio::test]
 async fn a_denial_is_believed_when_the_ledger_agrees_unless_the_request_got_in_before() {
     let world = World::new();
     let denier = || world.gateway(|_, _| Err(ProblemKind::Denied));
     let client = world.client(Ledger { denies: true, ..Ledger::default() }, [denier()]).await;
     assert!(matches!(read(&client, &world).await, Err(Error::Denied)));
+    assert!(matches!(client.decrypt(&reader(), &[world.handle]).via_ledger().await, Err(Error::Denied)));
 
     let revoked_since = Ledger { denies: true, requested_at: 3, ..Ledger::default() };
     let client = world.client(revoked_since, [denier(), world.honest_gateway()]).await;
-    try_join_all([read(&client, &world), read(&client, &world)]).await.unwrap();
+    let by_ledger = || client.decrypt(&reader(), &[world.handle]).via_ledger().into_future();
+    try_join_all([by_ledger(), by_ledger()]).await.unwrap();
 }
 
 /// A ledger that granted a list in this block, and a gateway that wants that list and answers no look-up of a handle.
 async fn granted_in(block: u64, world: &Arc<World>, ledger: Ledger) -> Client {
-    let gateway = world.gateway(|world, call| match call.request.grants.is_empty() {
+    let gateway = world.gateway(|world, call| match reads_of(&call)[0].grants.is_empty() {
         true => Err(ProblemKind::Denied),
         false => Ok(world.reply(&call, |_| Conduct::Honest)),
     });
@@ -337,11 +329,11 @@ async fn a_block_that_cannot_be_searched_hides_no_older_list_and_allows_no_denia
 }
 
 #[tokio::test]
-async fn one_key_node_that_names_any_block_spoils_no_other_answer() {
+async fn one_key_node_that_names_any_key_spoils_no_other_answer() {
     let world = World::new();
     let gateway = world.gateway(|world, call| {
         let mut line = world.reply(&call, |node| if node == 0 { Conduct::Unsigned } else { Conduct::Honest });
-        line.answers[0].shares[0].block = u64::MAX;
+        line.answers[0].shares[0].key = Default::default();
         Ok(line)
     });
     read(&world.client(Ledger::default(), [gateway]).await, &world).await.unwrap();
@@ -359,7 +351,7 @@ async fn progress_and_the_time_out_say_what_is_awaited() {
         (Err(ProblemKind::Unavailable), Waiting::Gateway),
     ];
     let case = async |(reply, waiting): (Result<Stage, ProblemKind>, Waiting)| {
-        let gateway = world.gateway(move |world, call| reply.map(|stage| world.at(&call, stage)));
+        let gateway = world.gateway(move |world, _| reply.map(|stage| world.at(stage)));
         let (client, reports) =
             (world.client(Ledger::default(), [gateway]).await, Arc::new(Mutex::new(Vec::new())));
         let sink = reports.clone();
@@ -470,7 +462,8 @@ async fn a_ciphertext_is_proved_only_by_the_root_on_the_ledger() {
 async fn a_gateway_that_answers_all_requests_but_one_cannot_keep_that_one() {
     let world = World::new();
     let (scripted, calls) = (world.clone(), Arc::new(AtomicUsize::new(0)));
-    let selective = post(async move |Json(call)| {
+    let selective = post(async move |call: axum::body::Bytes| {
+        let call = veilpay_protocol::wire::decode(&call).unwrap();
         if calls.fetch_add(1, Ordering::Relaxed) == 0 {
             std::future::pending::<()>().await;
         }

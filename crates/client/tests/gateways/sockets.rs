@@ -15,7 +15,7 @@ use veilpay_protocol::Network;
 use veilpay_protocol::gateway::{DecryptCall, Problem, ProblemKind};
 
 use crate::read;
-use crate::world::{Conduct, Ledger, World, held, reader, refusal};
+use crate::world::{Conduct, Ledger, World, held, reader, reads_of, refusal};
 
 /// Stands before all gateways, and counts.
 #[derive(Clone, Default)]
@@ -145,7 +145,7 @@ async fn of_many_late_reads_only_the_oldest_call_further_gateways_for_eight_seco
 async fn a_net_pay_gets_past_two_silent_gateways_while_many_wider_reads_wait() {
     let (world, door) = (World::new(), Door::default());
     let script = |world: &World, call: DecryptCall, _| {
-        (call.hedge == 2 && call.request.handles.len() == 1)
+        (call.hedge == 2 && reads_of(&call)[0].handles.len() == 1)
             .then(|| held([world.reply(&call, |_| Conduct::Honest)]))
     };
     let client = door.client(&world, 3, script).await;

@@ -12,7 +12,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, advance, pause, resume};
 use veilpay_client::Waiting;
 use veilpay_protocol::MAX_REQUEST_HANDLES;
-use veilpay_protocol::gateway::{DecryptCall, DecryptLine, Problem, ProblemKind, Stage};
+use veilpay_protocol::gateway::{DecryptCall, DecryptLine, DecryptUpdate, Problem, ProblemKind, Stage};
 
 use crate::read;
 use crate::world::{Conduct, Ledger, VALUE, World, held, reader, refusal, streamed};
@@ -42,7 +42,7 @@ async fn a_reply_is_taken_however_late_it_is_and_costs_one_call() {
             due.notified().await;
             reply
         });
-        streamed(stream::iter([world.at(&call, Stage::Computing)]).chain(late))
+        streamed(stream::iter([world.at(Stage::Computing)]).chain(late))
     });
     let client = world.client(Ledger::default(), [gateway]).await;
     let (report, mut reports) = mpsc::unbounded_channel();
@@ -75,7 +75,8 @@ async fn a_key_node_that_lied_and_was_repaired_counts_again_within_one_call() {
                     _ => Conduct::Down,
                 };
                 let only = |one| move |node| if node == one { Conduct::Honest } else { Conduct::Down };
-                held([world.reply(&call, before), world.reply(&call, only(0)), world.reply(&call, only(8))])
+                let first = DecryptUpdate { stage: Stage::TooFewKeyNodes, ..world.reply(&call, before) };
+                held([first, world.reply(&call, only(0)), world.reply(&call, only(8))])
             });
             let client = world.client(Ledger::default(), [gateway]).await;
             assert!(read(&client, &world).await.unwrap().key_nodes.contains(&0));
@@ -87,7 +88,7 @@ async fn a_key_node_that_lied_and_was_repaired_counts_again_within_one_call() {
 #[tokio::test]
 async fn a_gateway_that_streams_lines_without_end_or_one_line_without_end_is_left() {
     let world = World::new();
-    let lines = |world: &World, call| streamed(stream::repeat(world.at(&call, Stage::Computing)));
+    let lines = |world: &World, _| streamed(stream::repeat(world.at(Stage::Computing)));
     let one_line = |_: &World, _| {
         let longest_head = stream::iter([vec![0, 255, 255, 255]]);
         Body::from_stream(longest_head.chain(stream::pending()).map(std::io::Result::Ok)).into_response()
@@ -119,11 +120,8 @@ async fn a_refusal_that_says_when_to_come_back_is_obeyed_before_the_first_line_a
     let limit = || Problem { retry_after_ms: Some(PAUSE_MS), ..Problem::new(ProblemKind::RateLimited, "") };
     let world = World::new();
     let at_once = at_first(&world, move |_, _| refusal(limit()));
-    let later = at_first(&world, move |world, call| {
-        streamed(stream::iter([
-            DecryptLine::Update(world.at(&call, Stage::Queued)),
-            DecryptLine::Problem(limit()),
-        ]))
+    let later = at_first(&world, move |world, _| {
+        streamed(stream::iter([DecryptLine::Update(world.at(Stage::Queued)), DecryptLine::Problem(limit())]))
     });
     let bare =
         |status: StatusCode| at_first(&world, move |_, _| (status, [("retry-after", "1")]).into_response());

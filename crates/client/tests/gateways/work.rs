@@ -51,5 +51,5 @@ async fn liars_that_come_one_at_a_time_spoil_one_batch_and_none_once_they_are_kn
     // A batch that fails, each of the thirteen alone, and a batch that holds.
     assert_eq!(proofs().await, 9 + 13 + 9);
     assert_eq!(client.lying_key_nodes(), [8, 9, 10, 11]);
-    assert_eq!(proofs().await, 4 + 9);
+    assert_eq!(proofs().await, 9);
 }

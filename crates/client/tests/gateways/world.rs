@@ -1,4 +1,4 @@
-//! A scripted network around a real client: real keys, shares and signatures, and gateways that do as they are told.
+//! A scripted network around a real client: real keys and shares, and gateways that do as they are told.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,17 +13,19 @@ use axum::routing::post;
 use axum::{Json, Router};
 use futures::stream::{self, Stream, StreamExt};
 use serde_json::{Value, json};
-use veilpay_cipher::testing::Dealer;
-use veilpay_cipher::{InputContext, InputKey, Subject};
+use veilpay_cipher::testing::{Dealer, seal_answer};
+use veilpay_cipher::{AnswerKey, InputContext, InputKey, Subject};
 use veilpay_client::Client;
 use veilpay_protocol::abi::{AppRegistry, Checkpoints, Committees, Decryption, Executor};
 use veilpay_protocol::frames::{Encoding, LineWriter};
 use veilpay_protocol::gateway::{
-    AnswerGroup, DECRYPT_PATH, DecryptCall, DecryptLine, DecryptUpdate, Problem, ProblemKind, SealedShares,
-    Stage,
+    AnswerGroup, Ask, DECRYPT_PATH, DecryptCall, DecryptLine, DecryptUpdate, Problem, ProblemKind,
+    SealedShares, Stage,
 };
-use veilpay_protocol::wire::{self, Answer};
-use veilpay_protocol::{Committee, GatewayInfo, Handle, Identity, KeyNodeInfo, Network, Platform};
+use veilpay_protocol::permit::SignedAnswerKey;
+use veilpay_protocol::{
+    Committee, GatewayInfo, Handle, Identity, KeyNodeInfo, Network, Platform, Read, RequestId, wire,
+};
 
 pub const VALUE: u64 = 123_456;
 /// The ledger starts here, and makes a block whenever it has been asked who may read.
@@ -38,7 +40,7 @@ pub enum Conduct {
     WrongShare,
     /// A right share, but of another ciphertext.
     WrongCiphertext,
-    /// Bytes that it does not sign, so that the gateway looks guilty.
+    /// A wrong share under a key that it has not signed, so that the gateway looks guilty.
     Unsigned,
 }
 
@@ -46,6 +48,8 @@ pub enum Conduct {
 #[derive(Clone, Copy, Default)]
 pub struct Ledger {
     pub denies: bool,
+    /// What it allows, it allows by revocable grants.
+    pub is_revocable: bool,
     /// A list that was granted to every reader, and in which block.
     pub old_list: Option<([Handle; 2], u64)>,
     /// A search that ends below the head reaches a backend that stopped there, on a fork of this many blocks.
@@ -81,6 +85,7 @@ pub struct World {
     pub handle: Handle,
     pub ciphertext: Bytes,
     pub key_nodes: Vec<Identity>,
+    answer_keys: Vec<AnswerKey>,
     dealer: Dealer,
     other_ciphertext: Bytes,
 }
@@ -108,47 +113,78 @@ impl World {
         };
         let handle = Handle(B256::left_padding_from(&[4, 0, 0, 0, 0, 0, 255]));
         let (ciphertext, other_ciphertext) = (encrypt(VALUE), encrypt(VALUE + 1));
-        Arc::new(Self { network, handle, ciphertext, key_nodes, dealer, other_ciphertext })
+        let answer_keys = (0..13).map(|_| AnswerKey::generate(&mut rand::thread_rng())).collect();
+        Arc::new(Self { network, handle, ciphertext, key_nodes, answer_keys, dealer, other_ciphertext })
     }
 
-    /// An honest gateway's line, with the answer of every key node that is up.
+    /// One line with the answer of every key node that is up, and not skipped.
     pub fn reply(&self, call: &DecryptCall, conduct: impl Fn(u8) -> Conduct) -> DecryptUpdate {
-        let nodes = (0..13).filter(|node| conduct(*node) != Conduct::Down);
-        let answers: Vec<_> = nodes.map(|node| self.answer(call, node, conduct(node))).collect();
-        let stage = if answers.len() >= 9 { Stage::Ready } else { Stage::TooFewKeyNodes };
-        DecryptUpdate { answers, ..self.at(call, stage) }
+        self.reply_of(13, call, 0, conduct)
     }
 
-    pub fn at(&self, call: &DecryptCall, stage: Stage) -> DecryptUpdate {
-        DecryptUpdate { id: call.request.id(&self.network), stage, block: None, answers: Vec::new() }
+    /// An honest gateway's line for one of a call's reads, which has no more answers than it owes.
+    pub fn exact_reply(
+        &self,
+        call: &DecryptCall,
+        read: u8,
+        conduct: impl Fn(u8) -> Conduct,
+    ) -> DecryptUpdate {
+        self.reply_of(9, call, read, conduct)
     }
 
-    fn answer(&self, call: &DecryptCall, key_node: u8, conduct: Conduct) -> AnswerGroup {
-        let id = call.request.id(&self.network);
+    fn reply_of(
+        &self,
+        most: usize,
+        call: &DecryptCall,
+        read: u8,
+        conduct: impl Fn(u8) -> Conduct,
+    ) -> DecryptUpdate {
+        let nodes = (0..13).filter(|node| conduct(*node) != Conduct::Down && !call.skip.contains(node));
+        let answers: Vec<_> =
+            nodes.take(most).map(|node| self.answer(call, read, node, conduct(node))).collect();
+        let is_ready = answers.len() >= 9.min(13 - call.skip.len());
+        DecryptUpdate {
+            read,
+            answers,
+            ..self.at(if is_ready { Stage::Ready } else { Stage::TooFewKeyNodes })
+        }
+    }
+
+    pub fn at(&self, stage: Stage) -> DecryptUpdate {
+        DecryptUpdate { read: 0, stage, block: None, answers: Vec::new() }
+    }
+
+    /// A read's id, and the session key that it is for.
+    fn addressee(&self, call: &DecryptCall, read: u8) -> (RequestId, B256) {
+        match &call.ask {
+            Ask::Ledger(signed) => (signed.request.id(&self.network), signed.request.public_key),
+            Ask::Direct(direct) => {
+                let permit = direct.permit.permit;
+                (direct.reads[usize::from(read)].id(permit.id(&self.network)), permit.session_key)
+            }
+        }
+    }
+
+    fn answer(&self, call: &DecryptCall, read: u8, key_node: u8, conduct: Conduct) -> AnswerGroup {
+        let ((id, session_key), rng) = (self.addressee(call, read), &mut rand::thread_rng());
         let ciphertext =
             if conduct == Conduct::WrongCiphertext { &self.other_ciphertext } else { &self.ciphertext };
-        let share = match conduct {
+        let secret = match conduct {
             Conduct::WrongShare | Conduct::Unsigned => Dealer::new(9, 13, 2).key_share(key_node),
             _ => self.dealer.key_share(key_node),
         };
-        let folded = call.request.fold.limbs_of(self.handle);
-        let partial = share.partial(&Subject::new(self.handle.0.0, ciphertext, folded).unwrap());
-        let sealed =
-            share.answer(&id.0, [&partial], &call.request.public_key.0, &mut rand::thread_rng()).unwrap();
+        let folded = reads_of(call)[usize::from(read)].fold.limbs_of(self.handle);
+        let subject = Subject::new(self.handle.0.0, ciphertext, folded).unwrap();
+        let share = secret.share(&id.0, [&secret.partial(&subject)], rng);
+        let answer_key = &self.answer_keys[usize::from(key_node)];
+        let channel = answer_key.channels(&[session_key.0]).remove(0).unwrap();
+        let sealed = seal_answer(self.dealer.public_keys(), &id.0, &[subject], &share, &channel, rng).into();
         let signer =
             if conduct == Conduct::Unsigned { &reader() } else { &self.key_nodes[usize::from(key_node)] };
-        let Answer { block, sealed, signature, .. } =
-            Answer::sign(&self.network, signer, id, 1, vec![ciphertext.0.clone()], sealed.into());
+        let key = SignedAnswerKey::sign(&self.network, signer, answer_key.public_key());
         AnswerGroup {
             ciphertexts: vec![ciphertext.clone()],
-            shares: vec![SealedShares {
-                key_node,
-                epoch: 0,
-                block,
-                sealed: sealed.into(),
-                signature,
-                path: Bytes::new(),
-            }],
+            shares: vec![SealedShares { key_node, epoch: 0, key, sealed }],
         }
     }
 
@@ -200,8 +236,10 @@ impl World {
         };
         let mut network =
             Network { ledger: serve(Router::new().route("/", post(rpc))).await, ..self.network.clone() };
-        for gateway in gateways {
-            network.gateways.push(GatewayInfo { address: Address::ZERO, url: serve(gateway).await });
+        for (place, gateway) in (0..).zip(gateways) {
+            network
+                .gateways
+                .push(GatewayInfo { address: Address::with_last_byte(place), url: serve(gateway).await });
         }
         Client::connect(network).await.unwrap()
     }
@@ -276,7 +314,12 @@ impl Ledger {
                         head.fetch_add(u64::from(!self.is_idle), Ordering::SeqCst);
                         let denies =
                             self.denies || self.is_head_abandoned && number(&at["blockHash"]) == HEAD;
-                        vec![Executor::Access { isAllowed: !denies, ..Default::default() }].abi_encode()
+                        vec![Executor::Access {
+                            isAllowed: !denies,
+                            isPermanent: !denies && !self.is_revocable,
+                            ..Default::default()
+                        }]
+                        .abi_encode()
                     }
                     Decryption::requestedAtCall::SELECTOR => U256::from(self.requested_at).abi_encode(),
                     Checkpoints::rootOfCall::SELECTOR => self.root.abi_encode(),
@@ -300,6 +343,13 @@ fn searched(call: &Value) -> Option<Range<u64>> {
     let filter = &call["params"][0];
     let end = |name| height(&filter[name]).or_else(|| height(&filter["blockHash"]));
     Some(end("fromBlock")?..end("toBlock")? + 1)
+}
+
+pub fn reads_of(call: &DecryptCall) -> Vec<Read> {
+    match &call.ask {
+        Ask::Ledger(signed) => vec![signed.request.read()],
+        Ask::Direct(direct) => direct.reads.clone(),
+    }
 }
 
 pub fn newcomers() -> [Identity; 5] {

@@ -31,6 +31,7 @@ impl Replica {
             tokio::select! {
                 ended = self.produce_in_term(vote, node, interval) => ended?,
                 Err(error) = self.watch_for_stalls(raft, interval) => return Err(error),
+                Err(error) = self.watch_for_starvation(raft, interval) => return Err(error),
                 Err(error) = self.watch_own_port(raft) => return Err(error),
             }
             sleep(RETRY_PAUSE).await;

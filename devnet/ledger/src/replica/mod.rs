@@ -17,13 +17,14 @@ mod rejoin;
 mod seeding;
 mod serve;
 mod stall;
+mod starvation;
 mod state_machine;
 mod transfer;
 mod types;
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -89,6 +90,10 @@ pub struct Replica {
     level_at: Mutex<Instant>,
     /// Whether this replica's block was long overdue, when it last led.
     is_stalled: AtomicBool,
+    /// Of the time in which its threads could have run lately, how much they waited for a core.
+    waiting_percent: AtomicU8,
+    /// When it last handed over for that, and the figure then.
+    starved: Mutex<Option<(tokio::time::Instant, u8)>>,
     /// Whether witnesses have shown, to this process or to a leader that it has followed, that the chain is no old copy.
     is_current: AtomicBool,
     /// See [`Self::await_the_restore`].
@@ -181,6 +186,8 @@ impl Replica {
             heard_of,
             level_at,
             is_stalled,
+            waiting_percent: AtomicU8::new(0),
+            starved: Mutex::default(),
             is_current,
             awaits_a_restore: args.data.join(LOST_FILE).try_exists()?.into(),
             folder: args.data.clone(),
@@ -230,6 +237,7 @@ impl Replica {
             ended = self.lender.drop_when_idle() => ended,
             ended = self.depot.drop_when_idle() => ended,
             ended = self.lead(&node, interval) => ended,
+            ended = self.measure_waiting() => ended,
             ended = self.keep_level(&node) => ended,
         }
     }

@@ -71,6 +71,8 @@ pub enum Request {
     Part(Label, usize, Bytes),
     /// For a part of a reply that began with an [`Opening`], as those to `Blocks` and `Piece` do.
     PartOf(Label, usize),
+    /// For the share of its time, in percent, for which a replica would wait for a core.
+    Waiting,
 }
 
 /// The engine's own type has no wire format. It is sent with what [`Reach::known`] says.

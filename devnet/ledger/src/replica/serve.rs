@@ -122,6 +122,7 @@ async fn answer_whole(replica: Arc<Replica>, request: Request) -> anyhow::Result
         Request::PendingNonce(sender) => encode(replica.pending_nonce_here(sender).await?),
         Request::Copy(raw, sender, serial) => encode(replica.keep_copy(raw, sender, serial).await?),
         Request::Ping => encode(()),
+        Request::Waiting => encode(replica.expected_waiting_percent()),
         Request::PingBack(seat, patience) => {
             ensure!(replica.has_joined(), "it could not vote for a successor");
             let caller = replica.peers.in_seat(seat).context("no such seat")?;

@@ -1,6 +1,6 @@
 //! Revokes every revocable right to read, since nobody can tell which of them a lost block revoked.
 //!
-//! Key nodes release whatever the executor allows, and its code can never change. So the ledger itself calls `revoke`
+//! Key nodes release whatever the executors allow. So the ledger itself calls `revoke`
 //! in each grantor's name, by transactions that nobody has signed.
 
 use std::collections::BTreeSet;
@@ -9,12 +9,12 @@ use std::time::Duration;
 use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
 use alloy_eips::Encodable2718;
 use alloy_primitives::map::AddressMap;
-use alloy_primitives::{Address, B256, BloomInput, Signature, U256};
+use alloy_primitives::{Address, B256, BloomInput, Bytes, Signature, U256, keccak256};
 use alloy_sol_types::{SolCall, SolEvent};
 use anyhow::{Context, ensure};
 use revm::bytecode::opcode::{CALLCODE, DELEGATECALL, PUSH0, PUSH1, PUSH32};
 use veilpay_protocol::abi::Executor::{Granted, Revoked, allowCall, allowReadCall, revokeCall};
-use veilpay_protocol::immutables_in;
+use veilpay_protocol::{code_name, immutables_in};
 
 use crate::block::Block;
 use crate::evm::Mode;
@@ -29,8 +29,13 @@ pub const PER_BLOCK: usize = 2_000;
 const REVOCATION_GAS: u64 = 500_000;
 /// A revocation does not loop, so this is never reached.
 const TIME_LIMIT: Duration = Duration::from_secs(3_600);
-/// It is the same in every release.
-const EXECUTOR_CODE: &str = include_str!("../../../../contracts/artifacts/Executor.runtime");
+const PROXY_CODE: &str = include_str!("../../../../contracts/artifacts/Proxy.runtime");
+const RELEASES_CODE: &str = include_str!("../../../../contracts/artifacts/Releases.runtime");
+/// Each release's code that has `revoke`. The later ones run behind a proxy.
+const EXECUTOR_CODES: [&str; 2] = [
+    include_str!("../../../../contracts/released/b170554/Executor.runtime"),
+    include_str!("../../../../contracts/artifacts/ExecutorRuns.runtime"),
+];
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub struct Grant {
@@ -49,7 +54,7 @@ pub fn in_force(view: &View) -> anyhow::Result<Vec<Grant>> {
         if let Some(&kind) = kinds.get(&address) {
             return Ok(kind);
         }
-        Ok(*kinds.entry(address).or_insert(Kind::of(&state.code(state.account(address)?.code_hash)?)))
+        Ok(*kinds.entry(address).or_insert(Kind::of(&code_run_by(&state, address)?)))
     };
     for number in 0..=view.head().number() {
         let (bloom, _) = view.summary_of(number)?.context("a block is missing")?;
@@ -125,11 +130,25 @@ impl Kind {
     fn of(code: &[u8]) -> Self {
         match code {
             [] => Self::Key,
+            _ if EXECUTOR_CODES.iter().any(|it| immutables_in(it, code).is_some()) => Self::Executor,
             _ if never_revokes(code) => Self::NeverRevokes,
-            _ if immutables_in(EXECUTOR_CODE, code).is_some() => Self::Executor,
             _ => Self::OtherContract,
         }
     }
+}
+
+/// An account's own code, or the released code if it is a proxy for the name "executor".
+fn code_run_by(state: &State, address: Address) -> Result<Bytes, StoreError> {
+    let code_at = |address| state.code(state.account(address)?.code_hash);
+    let (own, executor) = (code_at(address)?, code_name("executor"));
+    let Some(&[name, releases]) = immutables_in(PROXY_CODE, &own).as_deref() else { return Ok(own) };
+    let releases = Address::from_word(releases);
+    if name != executor || immutables_in(RELEASES_CODE, &code_at(releases)?).is_none() {
+        return Ok(own);
+    }
+    // `codeOf` is its first variable.
+    let entry = state.slot(releases, keccak256([executor, B256::ZERO].concat()).into())?;
+    code_at(Address::from_word(entry.into()))
 }
 
 /// Whether this code runs no other, and has the selector of a grant among its constants but not that of `revoke`.

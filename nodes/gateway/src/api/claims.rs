@@ -14,21 +14,22 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use veilpay_chain::Tag;
-use veilpay_cipher::{Combiner, Error, Plaintext, PublicKeys, SealingKey, Share, Subject};
+use veilpay_cipher::{Combiner, Error, Plaintext, PublicKeys, SessionKey, Share, Subject};
 use veilpay_node::{KeyedSemaphore, Threads};
 use veilpay_protocol::abi::Committees::ceremonyOfCall;
-use veilpay_protocol::gateway::{AnswerGroup, ClaimCall, ClaimReply, Problem, ProblemKind, Stage};
+use veilpay_protocol::gateway::{ClaimCall, ClaimReply, DecryptCall, Problem, ProblemKind, SealedShares};
+use veilpay_protocol::shares::Values;
 use veilpay_protocol::wire::MAX_BYTES_PER_LIMB;
 use veilpay_protocol::wire::{Claim, ClaimRefusal};
 use veilpay_protocol::{
-    Address, B256, Handle, Identity, Request, RequestId, Signature, cost_of_reading, plaintext_hash,
+    Address, B256, Class, Identity, Request, RequestId, Signature, SignedRequest, cost_of_reading,
+    plaintext_hash,
 };
 use veilpay_reads::Flow;
 
 use super::malformed;
 use crate::Gateway;
-use crate::gateway::Subscription;
-use crate::pool::rate_limited;
+use crate::pool::{Progress, rate_limited};
 
 /// Long, because a very slow key node may still be the ninth.
 const CALL_TIMEOUT: Duration = Duration::from_secs(15);
@@ -38,6 +39,8 @@ const TURNS_PER_FLOW: usize = 8;
 /// claims of one address are ahead of another's.
 const TURNS_PER_ADDRESS: usize = 64;
 const SHARE_BYTES_PER_LIMB: usize = 32;
+/// More than a quorum's votes take.
+const EVIDENCE_BYTES: usize = 8 << 10;
 
 pub struct Claims {
     gateway: Arc<Gateway>,
@@ -55,6 +58,7 @@ pub struct Claims {
 /// What a threshold of right answers to a public request came to.
 struct Opened {
     block: u64,
+    values: Arc<Values>,
     /// None for best effort, which takes its turns as one.
     flow: Option<Flow>,
     plaintexts: Vec<Plaintext>,
@@ -84,18 +88,15 @@ impl Claims {
             return Err(malformed("a claim has one value for each of its handles"));
         }
         let request = Request::public(handles).sign(&gateway.ctx.network, &self.anyone);
-        let mut subscription = gateway.subscribe(request.clone().into(), caller).await?;
         // A claim that waits for the ledger or for answers holds no turn.
-        while subscription.next().await.transpose()?.is_some_and(|update| update.stage != Stage::Ready) {}
-        subscription.rewind();
-        let (id, request) = (subscription.id(), Arc::new(request.request));
+        let (id, first) =
+            (request.request.id(&gateway.ctx.network), self.read(&request, Vec::new(), caller).await?);
         // An address may be a proxy's, so flows take turns at its turns too.
-        let (address, flow) =
-            (veilpay_node::caller_at(caller), gateway.pool(|pool, _| pool.covered_flow(id)));
+        let (address, flow) = (veilpay_node::caller_at(caller), covered_flow(&first));
         let _flows_turn = self.flows_at_addresses.acquire((address, flow)).await;
         let _turn = self.addresses.acquire(address).await;
 
-        let opened = self.opening.join(id, self.clone().open(request.clone(), subscription).boxed()).await?;
+        let opened = self.opening.join(id, self.clone().open(request.clone(), first, caller).boxed()).await?;
 
         let (shown, claimed) = (opened.clone(), values.clone());
         let is_true = move || shown.plaintexts.iter().zip(claimed).all(|(shown, value)| shown.is(value));
@@ -103,49 +104,56 @@ impl Claims {
             return Err(Problem::new(ProblemKind::WrongClaim, ClaimRefusal::Wrong));
         }
         let shares = opened.shares.iter().map(|it| (it.key_node, it.bytes.clone().into())).collect();
-        let (claims, claim) =
-            (self.clone(), Claim { request: id, block: opened.block, values, shares, verifier });
+        let (claims, plaintexts, values) = (self.clone(), values, (*opened.values).clone());
+        let claim =
+            Claim { request: request.request, block: opened.block, values, plaintexts, shares, verifier };
         let sign = async move {
             let _turn = claims.flows.acquire(opened.flow).await;
-            claims.ask_key_nodes(&claim, &request.handles).await
+            claims.ask_key_nodes(&claim).await
         };
         self.signing[verifier as usize].join(id, sign.boxed()).await
     }
 
-    /// Waits until a threshold of the request's answers are right.
+    /// Waits for the shares of key nodes that are not skipped, as any reader does. Once some have been heard, it waits no
+    /// longer than it takes to get one more.
+    async fn read(&self, signed: &SignedRequest, skip: Vec<u8>, caller: IpAddr) -> Result<Progress, Problem> {
+        let (is_first, call) = (skip.is_empty(), DecryptCall { skip, ..signed.clone().into() });
+        let mut read = self.gateway.subscribe(call, caller).await?.pop().expect("a request is one read");
+        while read.next().await.transpose()?.is_some_and(|update| is_first || update.answers.is_empty()) {}
+        read.progress().ok_or_else(|| unavailable("the request was closed"))
+    }
+
+    /// Asks further key nodes until a threshold of the request's answers are right.
     async fn open(
         self: Arc<Self>,
-        request: Arc<Request>,
-        mut subscription: Subscription,
+        signed: SignedRequest,
+        first: Progress,
+        caller: IpAddr,
     ) -> Result<Arc<Opened>, Problem> {
-        let (id, threshold) = (subscription.id(), self.gateway.ctx.network.key_nodes.threshold);
-        let mut groups: Vec<AnswerGroup> = Vec::new();
-        while let Some(update) = subscription.next().await.transpose()? {
-            for new in update.answers {
-                // Only a key node's latest answer is kept.
-                for group in &mut groups {
-                    group.shares.retain(|old| new.shares.iter().all(|it| it.key_node != old.key_node));
-                }
-                match groups.iter_mut().find(|group| group.ciphertexts == new.ciphertexts) {
-                    Some(group) => group.shares.extend(new.shares),
-                    None => groups.push(new),
-                }
-                groups.retain(|group| !group.shares.is_empty());
+        let (network, flow) = (&self.gateway.ctx.network, covered_flow(&first));
+        let (id, mut heard) = (signed.request.id(network), first.shares);
+        let (block, values) =
+            first.block.zip(first.values).ok_or_else(|| unavailable("the request was closed"))?;
+        loop {
+            let key = SessionKey::from_bytes(&self.anyone.sealing_secret());
+            let combiner = self.combiner().await?.clone();
+            let (request, ciphertexts, sealed) = (signed.request.clone(), values.clone(), heard.clone());
+            let combined =
+                self.compute(flow, move || combine(&combiner, &key, id, &request, &ciphertexts, &sealed));
+            if let Some((plaintexts, mut shares)) = combined.await? {
+                shares.truncate(network.key_nodes.threshold);
+                return Ok(Arc::new(Opened { block, values, flow, plaintexts, shares }));
             }
-            let Some(block) = update.block else { continue };
-            let flow = self.gateway.pool(|pool, _| pool.covered_flow(id));
-            for group in groups.iter().filter(|group| group.shares.len() >= threshold) {
-                let key = SealingKey::from_bytes(&self.anyone.sealing_secret());
-                let (combiner, request, group) =
-                    (self.combiner().await?.clone(), request.clone(), group.clone());
-                let combined = self.compute(flow, move || combine(&combiner, &key, id, &request, &group));
-                if let Some((plaintexts, mut shares)) = combined.await? {
-                    shares.truncate(threshold);
-                    return Ok(Arc::new(Opened { block, flow, plaintexts, shares }));
-                }
+            if heard.len() >= network.key_nodes.len() {
+                return Err(Problem::new(
+                    ProblemKind::TooFewKeyNodes,
+                    "too few key nodes gave a right answer",
+                ));
             }
+            heard.extend(
+                self.read(&signed, heard.iter().map(|it| it.key_node).collect(), caller).await?.shares,
+            );
         }
-        Err(Problem::new(ProblemKind::TooFewKeyNodes, "too few key nodes gave a right answer"))
     }
 
     /// Only a final key will do, and there is one once key nodes answer.
@@ -171,10 +179,10 @@ impl Claims {
     }
 
     /// For each handle, the good signatures of a threshold of key nodes.
-    async fn ask_key_nodes(&self, claim: &Claim, handles: &[Handle]) -> Result<ClaimReply, Problem> {
+    async fn ask_key_nodes(&self, claim: &Claim) -> Result<ClaimReply, Problem> {
         let network = &self.gateway.ctx.network;
         let hash = |(&handle, &value)| plaintext_hash(network, claim.verifier, handle, value);
-        let hashes: Vec<B256> = handles.iter().zip(&claim.values).map(hash).collect();
+        let hashes: Vec<B256> = claim.request.handles.iter().zip(&claim.plaintexts).map(hash).collect();
         // One signature of a key node that the contract does not know would make it revert.
         let known = network.key_nodes_known_to(claim.verifier);
         let mut replies: FuturesUnordered<_> = (self.gateway.key_nodes.iter().zip(&network.key_nodes))
@@ -209,23 +217,32 @@ impl Claims {
 
 /// What a claim makes the gateway hold for each key node: its answer, and the shares that are sent to it.
 pub fn bytes_per_key_node(call: &ClaimCall, key_nodes: usize) -> usize {
-    cost_of_reading(&call.handles) as usize
-        * (2 * MAX_BYTES_PER_LIMB as usize + key_nodes * SHARE_BYTES_PER_LIMB)
+    EVIDENCE_BYTES
+        + cost_of_reading(&call.handles) as usize
+            * (2 * MAX_BYTES_PER_LIMB as usize + key_nodes * SHARE_BYTES_PER_LIMB)
 }
 
-/// The plaintexts, and the shares whose first gave them, if enough of the group's are right.
+fn covered_flow(progress: &Progress) -> Option<Flow> {
+    progress.flow.filter(|_| progress.class != Some(Class::BestEffort))
+}
+
+/// The plaintexts, and the shares whose first gave them, if enough are right.
 fn combine(
     combiner: &Combiner,
-    key: &SealingKey,
+    key: &SessionKey,
     id: RequestId,
     request: &Request,
-    group: &AnswerGroup,
+    values: &Values,
+    sealed: &[SealedShares],
 ) -> Option<(Vec<Plaintext>, Vec<Share>)> {
-    let subjects = (request.handles.iter().zip(&group.ciphertexts))
+    let subjects = (request.handles.iter().zip(&values.ciphertexts))
         .map(|(&handle, bytes)| Subject::new(handle.0.0, bytes, request.fold.limbs_of(handle)).ok());
     let subjects: Vec<_> = subjects.collect::<Option<_>>()?;
-    let mut shares: Vec<_> =
-        group.shares.iter().filter_map(|it| key.open_answer(&id.0, it.key_node, &it.sealed).ok()).collect();
+    let channels = key.channels(&Vec::from_iter(sealed.iter().map(|it| it.key.key.0)));
+    let unseal = |(it, channel): (&SealedShares, Option<_>)| {
+        combiner.unseal(&channel?, &id.0, &subjects, it.key_node, &it.sealed)
+    };
+    let mut shares: Vec<_> = sealed.iter().zip(channels).filter_map(unseal).collect();
     loop {
         match combiner.combine(&id.0, &subjects, &shares) {
             Err(Error::BadShares { key_nodes }) if !key_nodes.is_empty() => {

@@ -26,8 +26,8 @@ use crate::Gateway;
 use crate::gateway::MAX_REPLY_BYTES;
 use crate::pool::rate_limited;
 
-/// Room for a request that shows as many lists as it may.
-const MAX_DECRYPT_BYTES: usize = 80 << 10;
+/// Room for a read that shows as many lists as it may, or for as many usual ones as a call may have.
+const MAX_DECRYPT_BYTES: usize = 256 << 10;
 const MAX_CLAIM_BYTES: usize = 1 << 20;
 
 pub fn router(gateway: Arc<Gateway>) -> Router {
@@ -88,7 +88,11 @@ fn charge_calls(meter: &Meter, calls: usize, sent_bytes: usize) -> Result<Hold, 
 fn charge(meter: &Meter, bytes: usize) -> Result<Hold, Problem> {
     let mut hold = meter.hold();
     let has_room = hold.take(bytes);
-    has_room.then_some(hold).ok_or_else(|| rate_limited("the gateway has no room for this call", 1_000))
+    has_room.then_some(hold).ok_or_else(no_room)
+}
+
+fn no_room() -> Problem {
+    rate_limited("the gateway has no room for this call", 1_000)
 }
 
 async fn with_body<R: IntoResponse, F: Future<Output = Result<R, Problem>>>(
@@ -132,9 +136,10 @@ mod tests {
         fn a_damaged_body_is_at_worst_malformed(at: prop::sample::Index, patch: Vec<u8>) {
             let word = format!("0x{}", "11".repeat(32));
             let call = serde_json::json!({
-                "request": { "reader": word[..42], "handles": [word], "public_key": word, "expiry": 1,
-                    "grants": [], "via": "any", "fold": "high" },
-                "signature": format!("0x{}", "22".repeat(65)),
+                "ask": { "ledger": {
+                    "request": { "reader": word[..42], "handles": [word], "public_key": word, "expiry": 1, "grants": [], "via": "any", "fold": "high" },
+                    "signature": format!("0x{}", "22".repeat(65)),
+                } },
                 "handles": [word], "values": ["-7"],
             });
             let mut body = call.to_string().into_bytes();

@@ -25,8 +25,8 @@ const BINARY: &str = Encoding::Binary.media_type();
     info(
         title = "Veilpay gateway",
         version = "1",
-        description = "A gateway collects the key nodes' sealed shares for signed decryption requests. It asks them \
-            directly if permanent grants cover a request, and otherwise puts the request on the ledger first. It is \
+        description = "A gateway collects the key nodes' sealed shares for a reader. It asks them directly for reads under \
+            a permit, and puts a signed request on the ledger first. It is \
             not trusted: verify every share, signature and proof, confirm a denial against the ledger, and call the \
             next gateway, with `hedge`, after 300 ms without plaintext."
     ),
@@ -78,15 +78,15 @@ pub fn json() -> String {
 
 fn decrypt() -> Operation {
     let lines = ResponseBuilder::new().description(
-        "A stream with one JSON value on each line, which begins with the first news. It ends with a problem, or when \
-        every key node has answered. A problem that comes before any update has its own status instead. A caller that \
+        "A stream with one JSON value on each line, which begins with the first news. It ends when each read \
+         is ready or has a problem. A problem that comes before any update has its own status instead. A caller that \
         accepts the binary form gets the same lines as frames, which docs/gateways.md describes.",
     );
     let lines = lines.content("application/x-ndjson", content::<DecryptLine>());
-    operation("decrypt", "Open a request and wait for its shares")
+    operation("decrypt", "Wait for the shares of some reads")
         .description(Some(
-            "The request stays open until its last caller hangs up, and the call has no time-out. Keep it open until \
-            enough shares verify, and then abort every call, so that the gateways do no more. If a call ends first, \
+            "The call has no time-out. Once enough shares verify, abort every other call, so that the gateways do no \
+             more. If a share is wrong, call again and `skip` the key nodes that have been heard. If a call ends first, \
             repeat it after a pause that grows, and no sooner than `retry_after_ms`.",
         ))
         .request_body(Some(body::<DecryptCall>().content(BINARY, Content::default()).build()))

@@ -76,7 +76,7 @@ impl Overviews {
     }
 
     async fn survey(&self) -> Overview {
-        let network = &self.gateway.ctx.network;
+        let network = self.gateway.ctx.sitting();
         let (operators, key_nodes, gateways) = tokio::join!(
             members(&self.gateway.operators, network.operators.iter().map(|info| info.address).collect()),
             members(&self.gateway.key_nodes, network.key_nodes.iter().map(|info| info.address).collect()),

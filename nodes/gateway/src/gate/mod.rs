@@ -43,7 +43,7 @@ pub struct Caller {
     /// The time at which it counts as having come.
     pub queued_ms: u64,
     pub address: IpAddr,
-    /// It is for several values, and another gateway was asked first. In a rush every statement brings two such calls.
+    /// Another gateway was asked first. In a rush every statement brings two such calls.
     /// They outlast any setback, since they wait for operators, and would then stand ahead of all that is new.
     pub is_spare: bool,
 }
@@ -227,6 +227,12 @@ impl Gate {
         self.0.lock().waiting()
     }
 
+    /// Those that wait, but for spare calls.
+    pub fn due(&self) -> usize {
+        let queue = self.0.lock();
+        queue.waiting() - queue.spares.len()
+    }
+
     async fn turn(&self, work: Work) -> Result<Turn, Full> {
         let turn = match self.enter(work)? {
             Entered::Served(turn) => turn,
@@ -271,9 +277,9 @@ impl Gate {
 }
 
 impl Turn {
-    pub fn opened(self) {
+    pub fn opened(self, reads: usize) {
         let mut queue = self.0.lock();
-        queue.openings = queue.openings.saturating_sub(1);
+        queue.openings = queue.openings.saturating_sub(reads);
     }
 }
 

@@ -138,7 +138,7 @@ async fn calls_wait_once_the_pool_has_enough_while_replies_pass_and_a_refused_ca
     let gate = gate(9);
     gate.allow(1);
     drop(gate.turn(call(1)).await);
-    gate.turn(call(2)).await.unwrap().opened();
+    gate.turn(call(2)).await.unwrap().opened(1);
     let mut waiting = pin!(gate.turn(call(3)));
     assert!(timeout(BLOCK_LAG, &mut waiting).await.is_err());
     let replies = [Work::WideReply, Work::WideReply, Work::WideReply, Work::Reply, Work::WideReply];

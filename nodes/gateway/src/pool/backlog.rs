@@ -1,4 +1,4 @@
-//! One lane's requests that no key node has been told of, and the order in which they go.
+//! One lane's reads that wait for key nodes to have room, and the order in which they go.
 //!
 //! It is oldest first, until [readers are leaving](crate::departures). Those that it then passes over together have one
 //! flow's turns and all spare ones, newest first.
@@ -18,8 +18,8 @@ type LaterPlace = Reverse<(i64, Serial)>;
 
 #[derive(Clone, Copy)]
 pub struct Wait {
-    /// From when it could have been answered. None while its block is not final.
-    pub since_ms: Option<u64>,
+    /// From when it could have been answered.
+    pub since_ms: u64,
     /// How far it stands behind a new first call that came with it.
     pub setback_ms: u64,
 }
@@ -35,7 +35,7 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    pub fn push(&mut self, Route { flow, reader, .. }: Route, place: Place, cost: u64) {
+    pub(super) fn push(&mut self, Route { flow, reader, .. }: Route, place: Place, cost: u64) {
         if self.is_empty() {
             self.departures = Departures::default();
         }
@@ -43,7 +43,7 @@ impl Backlog {
     }
 
     /// Returns whether the request was here.
-    pub fn remove(&mut self, Route { flow, reader, .. }: Route, place @ (_, serial): Place) -> bool {
+    pub(super) fn remove(&mut self, Route { flow, reader, .. }: Route, place @ (_, serial): Place) -> bool {
         self.in_order.remove(flow, reader, place)
             || self
                 .later_places
@@ -85,22 +85,17 @@ impl Backlog {
         self.in_order.by_key().is_empty() && self.later_places.is_empty()
     }
 
-    /// In limbs.
-    pub fn total(&self) -> u64 {
-        self.in_order.by_key().total() + self.passed_over.by_key().total()
-    }
-
     pub fn passed_over(&self) -> usize {
         self.later_places.len()
     }
 
-    /// Until the next in order has just come. A replay or a hedged call gains nothing on its own flow by that.
+    /// Until the next in order has just come. A replay gains nothing on its own flow by that.
     fn pass_over(&mut self, now_ms: u64, wait_of: impl Fn(Serial) -> Wait) {
         while let Some((flow, cost)) = self.in_order.by_key().next_turn() {
             let (place @ (_, serial), reader) =
                 self.in_order.by_key().keys(flow).next().expect("it is that flow's turn");
             let Wait { since_ms, setback_ms } = wait_of(serial);
-            let since_ms = since_ms.unwrap_or(now_ms);
+
             if now_ms <= since_ms + FRESH_MS
                 && (setback_ms == 0 || self.passed_over.by_key().held_by(flow) == 0)
             {

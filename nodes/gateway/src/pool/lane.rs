@@ -1,4 +1,4 @@
-//! The streams that a gateway keeps to each key node.
+//! The lanes in which reads go to key nodes.
 
 use std::ops::{Index, IndexMut};
 
@@ -6,7 +6,7 @@ use veilpay_protocol::Class;
 
 use super::Route;
 
-/// Each has its own socket, credit and queues. Covered reads have two, since operators finish statements in crowds, and
+/// Each has its own backlog, and its own connection and window at each key node. Covered reads have two, since operators finish statements in crowds, and
 /// a single value must not stand in a socket behind seconds of their answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lane {

@@ -1,168 +1,108 @@
-//! One lane's stream to one key node, and how long a new request would wait there. Time on the wire is no such wait.
+//! One lane's calls to one key node: how much it may be given, and how long it would take.
+//!
+//! The window follows the time that batches wait for the node's own threads, as in FAST TCP (Wei, Jin, Low and Hegde,
+//! 2006). Time on the wire, or at the node's ledger, is no load. A node that lies about this only gets reads that it then
+//! has to answer, or be passed over.
 
-use veilpay_fair::FairQueue;
-use veilpay_protocol::RequestId;
-use veilpay_reads::Flow;
+use std::collections::BTreeMap;
 
-use super::Serial;
-use super::transit::InTransit;
+use super::{Lane, Serial};
 
-/// A key node's pace is the credit that it has given, or the limbs that it has answered, in about this long.
-const PACE_MS: u64 = 500;
-/// It is taken to have done this much more, so that one which had nothing to do is soon tried in earnest.
-const BENEFIT_LIMBS: u64 = 2_048;
-/// That is more than a node which lacks cores does. So once its answers are slow, it gets only one narrow read's worth.
-const SLOW_BENEFIT_LIMBS: u64 = 16;
-/// Until a node has proved slow, so much more may be on the wire for each [`PACE_MS`] of its round trip.
-const WIRE_BENEFIT_LIMBS: u64 = 16_384;
-/// About the time to finality. On a slower chain, key nodes have long sealed what they were given that early.
-const EARLY_MS: u64 = 6_000;
+/// A block's payslips at a national peak, so that they take one round trip.
+const USUAL_WINDOW_LIMBS: u64 = 1 << 14;
+const MAX_WINDOW_LIMBS: u64 = 1 << 16;
+/// It bounds the calls that a silent node can leave open.
+const MAX_CALLS: usize = 512;
+/// A slow node that is given nothing seems twice as quick after about this long, and so is tried again.
+const FORGIVEN_MS: f64 = 4_000.0;
 
-/// A node is behind once it has taken longer than this for a whole block's time, which no one burst explains.
-const SLOW_MS: u64 = 150;
-const BEHIND_AFTER_MS: u64 = 1_000;
-/// It counts as behind for so long more, since it may have caught up only because it was spared.
-const BEHIND_FOR_MS: u64 = 5_000;
-
-/// A slow node's credit is seconds of its work, by the end of which others would have been asked in its place. So it is
-/// full with this much, once a quarter of its credit is in use, or it owes answers for a sixteenth, or it has proved slow.
-const FULL_MS: u64 = 750;
-
-/// Its queue outlives the stream.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Link {
-    pub is_open: bool,
-    pub has_sent: bool,
-    pub round_trip_ms: u64,
-    pub credit: i64,
-    /// The most credit that the stream has had. What is missing from that is for wants that the node has yet to take in.
-    window: i64,
-    /// For wants that it was given before they were final. It fades over [`EARLY_MS`].
-    pub early_limbs: f64,
-    /// For wants that it could answer at once. A node whose workers are the limit returns credit long before that.
-    pub owed_limbs: u64,
-    spent_in_transit: InTransit,
-    owed_in_transit: InTransit,
-    /// These three fade over [`PACE_MS`].
-    recent_credit: u64,
+    /// How long a batch should wait at the node. Payslips come in one burst for each block, which must not seem a backlog.
+    target_ms: u64,
+    window: u64,
+    /// Of the open calls, and of the batch that is being filled.
+    pub limbs: u64,
+    /// By their serial numbers, and so the oldest first.
+    pub calls: BTreeMap<u64, OpenCall>,
+    /// How much longer than a round trip its calls have lately taken.
+    extra_ms: f64,
+    /// In about the last second.
     answered_limbs: f64,
-    owed_limb_ms: f64,
-    /// As of its last answer.
-    pub answers_slowly: bool,
-    slow_for_ms: u64,
-    behind_for_ms: u64,
-    pub late_until_ms: u64,
-    pub queue: FairQueue<Flow, Serial>,
-    pub cancel: Vec<RequestId>,
+    /// The longest that a call has lately spent on the wire, or waiting for finality.
+    idle_ms: f64,
+}
+
+#[derive(Debug)]
+pub struct OpenCall {
+    pub sent_ms: u64,
+    /// In the order of the asks.
+    pub reads: Vec<Serial>,
+    pub limbs: u64,
+    /// With all that was open when it was sent.
+    pub limbs_ahead: u64,
+    /// Others may be asked in its place. It stays open, since a late answer is still an answer.
+    pub is_late: bool,
 }
 
 impl Link {
-    pub fn on_stream(&mut self, is_open: bool) {
-        (self.is_open, self.credit, self.window, self.recent_credit) = (is_open, 0, 0, 0);
-        (self.owed_limbs, self.slow_for_ms, self.behind_for_ms) = (0, 0, 0);
-        (self.early_limbs, self.owed_limb_ms, self.answers_slowly) = (0.0, 0.0, false);
-        self.cancel.clear();
+    pub fn new(lane: Lane) -> Self {
+        let target_ms = if lane == Lane::Awaited { 250 } else { 80 };
+        Self {
+            target_ms,
+            window: USUAL_WINDOW_LIMBS,
+            limbs: 0,
+            calls: BTreeMap::new(),
+            extra_ms: 0.0,
+            answered_limbs: 0.0,
+            idle_ms: 0.0,
+        }
     }
 
-    pub fn on_credit(&mut self, credit: u64) {
-        self.credit = self.credit.saturating_add_unsigned(credit);
-        self.window = self.window.max(self.credit);
-        self.recent_credit = self.recent_credit.saturating_add(credit);
+    pub fn room_limbs(&self) -> u64 {
+        if self.calls.len() < MAX_CALLS { self.window.saturating_sub(self.limbs) } else { 0 }
     }
 
-    pub fn spend(&mut self, credit: u64) {
-        (self.credit, self.has_sent) = (self.credit.saturating_sub_unsigned(credit), true);
-        self.spent_in_transit.add(credit);
+    /// Copies leave half of the window to first calls. And a node that keeps this gateway waiting keeps the others too.
+    pub fn room_for_copies(&self) -> u64 {
+        let is_late = self.calls.first_key_value().is_some_and(|(_, call)| call.is_late);
+        if is_late { 0 } else { self.room_limbs().saturating_sub(self.window / 2) }
     }
 
-    pub fn owe(&mut self, limbs: u64) {
-        self.owed_limbs += limbs;
-        self.owed_in_transit.add(limbs);
-    }
-
-    pub fn on_answer(&mut self, limbs: u64) {
-        self.answered_limbs += limbs as f64;
-        // By Little's law, the quotient is the time that an answer takes.
-        self.answers_slowly =
-            self.owed_limb_ms / self.answered_limbs.max(self.unanswered() as f64) > SLOW_MS as f64;
+    /// Until a new read's answer would be back.
+    pub fn expected_ms(&self, round_trip_ms: u64, now_ms: u64) -> u64 {
+        let oldest_ms = self.calls.first_key_value().map_or(0, |(_, call)| now_ms - call.sent_ms);
+        oldest_ms.max(round_trip_ms + self.extra_ms as u64)
     }
 
     pub fn pass(&mut self, ms: u64) {
-        let kept = PACE_MS as f64 / (PACE_MS + ms) as f64;
-        self.spent_in_transit.pass(ms, self.round_trip_ms);
-        self.owed_in_transit.pass(ms, self.round_trip_ms);
-        self.owed_limb_ms = (self.owed_limb_ms + (self.unanswered() * ms) as f64) * kept;
-        self.answered_limbs *= kept;
-        self.early_limbs *= EARLY_MS as f64 / (EARLY_MS + ms) as f64;
-        self.recent_credit -= self.recent_credit / (PACE_MS + ms) * ms;
-        self.slow_for_ms =
-            if self.window > 0 && self.delay_ms() > SLOW_MS { self.slow_for_ms + ms } else { 0 };
-        self.behind_for_ms = if self.slow_for_ms > BEHIND_AFTER_MS {
-            BEHIND_FOR_MS
+        let kept = FORGIVEN_MS / (FORGIVEN_MS + ms as f64);
+        (self.extra_ms, self.idle_ms) = (kept * self.extra_ms, kept * self.idle_ms);
+        self.answered_limbs *= 1_000.0 / (1_000 + ms) as f64;
+    }
+
+    /// `busy_ms` is what the node says of the call, if it has replied.
+    pub fn on_end(&mut self, serial: u64, busy_ms: Option<u64>, round_trip_ms: u64, now_ms: u64) -> OpenCall {
+        let call = self.calls.remove(&serial).expect("a call comes back once");
+        self.limbs -= call.limbs;
+        let took_ms = now_ms - call.sent_ms;
+        let Some(busy_ms) = busy_ms.map(|busy_ms| busy_ms.min(took_ms)) else { return call };
+        let extra_ms = took_ms.saturating_sub(round_trip_ms) as f64;
+        self.extra_ms = extra_ms.max(self.extra_ms.midpoint(extra_ms));
+        self.answered_limbs += call.limbs as f64;
+        self.idle_ms = self.idle_ms.max((took_ms - busy_ms) as f64);
+        // What would have been open, had the call waited just as long as it should.
+        let right = call.limbs_ahead * (took_ms - busy_ms + self.target_ms) / took_ms.max(1);
+        self.window = if busy_ms > self.target_ms {
+            // One small call that met a pause says less than all that the node has lately done.
+            let least = self.answered_limbs * (2.0 * self.idle_ms + self.target_ms as f64) / 1_000.0;
+            right.max(least as u64).clamp(1, self.window)
         } else {
-            self.behind_for_ms.saturating_sub(ms)
+            // One pause of the node's must not leave the window small for the next burst.
+            let recovered = if 4 * busy_ms <= self.target_ms { self.window + self.window / 4 + 1 } else { 0 };
+            let grown = right.min(2 * call.limbs_ahead).min(MAX_WINDOW_LIMBS);
+            self.window.max(grown).max(recovered.min(USUAL_WINDOW_LIMBS))
         };
-    }
-
-    pub fn is_full(&self) -> bool {
-        let has_much = self.untaken().max(4 * self.unanswered()) > self.window.unsigned_abs() / 4;
-        (has_much || self.answers_slowly || self.is_behind()) && self.delay_ms() > FULL_MS
-    }
-
-    pub fn keeps_up(&self) -> bool {
-        self.window > 0 && self.behind_for_ms == 0
-    }
-
-    pub fn is_behind(&self) -> bool {
-        self.window > 0 && self.behind_for_ms > 0
-    }
-
-    /// Its delay and distance, to choose by. A slow one also has the work that only finality hides so far. Otherwise it
-    /// would look idle, and be given six seconds of new values.
-    pub fn rank_ms(&self) -> u64 {
-        let hidden = if self.answers_slowly { self.early_limbs as u64 } else { 0 };
-        self.delay_with_ms(hidden).saturating_add(self.round_trip_ms)
-    }
-
-    /// How long the node would take over what it has been given, at its recent pace. A node that has given no credit yet
-    /// is not serving. One that lies about this only gets requests that it then has to answer, or be passed over.
-    pub fn delay_ms(&self) -> u64 {
-        self.delay_with_ms(0)
-    }
-
-    /// Until a new request's answer would be back.
-    pub fn answer_ms(&self) -> u64 {
-        self.delay_ms().saturating_add(self.round_trip_ms)
-    }
-
-    fn delay_with_ms(&self, hidden_limbs: u64) -> u64 {
-        if self.window == 0 {
-            return u64::MAX;
-        }
-        let delay_ms =
-            |ahead: u64, pace: u64| ahead.saturating_add(self.queue.total()).saturating_mul(PACE_MS) / pace;
-        let for_answers = match (self.answers_slowly, self.unanswered()) {
-            (true, owed) => delay_ms(owed + hidden_limbs, self.answered_limbs as u64 + SLOW_BENEFIT_LIMBS),
-            (false, 0) => 0,
-            (false, owed) => delay_ms(owed, self.answered_limbs as u64 + BENEFIT_LIMBS),
-        };
-        delay_ms(self.untaken(), self.recent_credit.saturating_add(BENEFIT_LIMBS)).max(for_answers)
-    }
-
-    /// The credit that an idle node would have returned by now.
-    fn untaken(&self) -> u64 {
-        let on_the_wire = self.on_the_wire(&self.spent_in_transit, self.recent_credit);
-        self.window.abs_diff(self.credit).saturating_sub(on_the_wire)
-    }
-
-    /// The limbs that an idle node would have answered by now.
-    fn unanswered(&self) -> u64 {
-        self.owed_limbs.saturating_sub(self.on_the_wire(&self.owed_in_transit, self.answered_limbs as u64))
-    }
-
-    /// What was sent faster than the node's pace will wait there, and so counts at once.
-    fn on_the_wire(&self, sent: &InTransit, pace: u64) -> u64 {
-        let benefit = if self.answers_slowly || self.is_behind() { 0 } else { WIRE_BENEFIT_LIMBS };
-        sent.limbs().min(pace.saturating_add(benefit).saturating_mul(self.round_trip_ms) / PACE_MS)
+        call
     }
 }

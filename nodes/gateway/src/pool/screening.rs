@@ -1,14 +1,14 @@
 //! Asks the ledger about requests that recent blocks do not allow, so that strangers cost no gas and no key node's time.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
+use veilpay_protocol::Grantor;
 use veilpay_protocol::gateway::{Problem, ProblemKind};
-use veilpay_protocol::{Grantor, RequestId, Requested, SignedRequest};
-use veilpay_reads::Allowed;
+use veilpay_reads::Question;
 
+use super::admission::Allowance;
 use super::unscreened::Unscreened;
-use super::{Action, Basis, Entry, RequestPool, Serial};
+use super::{Action, Basis, Entry, RequestPool, Serial, Way};
 use crate::departures::FRESH_MS;
 
 /// Keeps one screening within the gas that public endpoints allow an `eth_call`.
@@ -23,17 +23,24 @@ const LEAVING_BENEFIT_LIMBS: u64 = LIMBS_PER_SCREENING / 4;
 
 #[derive(Debug)]
 pub struct Screening {
-    /// Each with whether it may go the direct way.
-    pub requests: Vec<(RequestId, Arc<SignedRequest>, bool)>,
-    serials: Vec<Serial>,
+    reads: Vec<(Serial, Way)>,
     finalized: u64,
     limbs: u64,
 }
 
 impl Screening {
+    pub fn questions(&self) -> impl ExactSizeIterator<Item = Question> {
+        self.reads.iter().map(|(_, way)| way.question())
+    }
+
+    /// Whether a final block could allow any of them.
+    pub fn has_direct_reads(&self) -> bool {
+        self.reads.iter().any(|(_, way)| way.request_id().is_none())
+    }
+
     /// A head from before finality is that of a backend which has stopped. Its denials would make readers back off.
     pub fn is_answered_by(&self, given: &Verdicts) -> bool {
-        given.verdicts.len() == self.serials.len() && given.block >= self.finalized
+        given.verdicts.len() == self.reads.len() && given.block >= self.finalized
     }
 }
 
@@ -47,12 +54,12 @@ pub struct Verdicts {
 #[derive(Clone, Debug, Default)]
 pub struct Verdict {
     pub is_allowed: bool,
-    /// Allowed by permanent grants alone.
+    /// Allowed by permanent grants alone, which its permit is good for.
     pub is_permanent: bool,
     pub is_public: bool,
     /// One for each handle, if the request is allowed.
     pub grantors: Vec<Grantor>,
-    /// It need not be looked up for a request that goes the direct way.
+    /// The block that took it, for a request.
     pub requested_at: Option<u64>,
 }
 
@@ -70,14 +77,8 @@ pub struct Screener {
 #[derive(Debug)]
 struct Judged {
     verdict: Verdict,
-    may_go_directly: bool,
     block: u64,
-}
-
-impl Judged {
-    fn is_direct(&self) -> bool {
-        self.may_go_directly && self.verdict.is_allowed && self.verdict.is_permanent
-    }
+    is_final: bool,
 }
 
 impl Screener {
@@ -111,21 +112,17 @@ impl Screener {
 }
 
 impl RequestPool {
-    /// Admits the requests that permanent grants allowed at an earlier block already, and takes them out of the
+    /// Admits the direct reads that a final block allows already, and takes them out of the
     /// screening. A full block takes a while to come, and an old value need not wait for it.
     pub fn on_screened_earlier(&mut self, screening: &mut Screening, given: Verdicts, now_ms: u64) {
-        if given.verdicts.len() != screening.serials.len() || given.block > self.stats.head {
+        if given.verdicts.len() != screening.reads.len() {
             return;
         }
-        let all =
-            std::mem::take(&mut screening.serials).into_iter().zip(std::mem::take(&mut screening.requests));
-        for ((serial, request), verdict) in all.zip(given.verdicts) {
-            let judged = Judged { verdict, may_go_directly: request.2, block: given.block };
-            if judged.is_direct() {
-                self.apply_verdict(serial, judged, now_ms);
-            } else if self.entries.contains_key(&serial) && !self.admit_if_known(serial, true, now_ms) {
-                screening.serials.push(serial);
-                screening.requests.push(request);
+        for ((serial, way), verdict) in std::mem::take(&mut screening.reads).into_iter().zip(given.verdicts) {
+            if way.request_id().is_none() && verdict.is_allowed && verdict.is_permanent {
+                self.apply_verdict(serial, Judged { verdict, block: given.block, is_final: true }, now_ms);
+            } else if self.entries.contains_key(&serial) && !self.admit_if_known(serial, now_ms) {
+                screening.reads.push((serial, way));
             }
         }
     }
@@ -136,12 +133,11 @@ impl RequestPool {
         self.screener.limbs_under_way -= screening.limbs;
         let Some(Verdicts { block, verdicts }) = verdicts.filter(|given| screening.is_answered_by(given))
         else {
-            return screening.serials.into_iter().for_each(|serial| self.start_over(serial, 0, now_ms));
+            return screening.reads.into_iter().for_each(|(serial, _)| self.start_over(serial, 0, now_ms));
         };
         self.screener.screened_limbs += screening.limbs as f64;
-        let all = screening.serials.into_iter().zip(screening.requests);
-        for ((serial, (.., may_go_directly)), verdict) in all.zip(verdicts) {
-            self.apply_verdict(serial, Judged { verdict, may_go_directly, block }, now_ms);
+        for ((serial, _), verdict) in screening.reads.into_iter().zip(verdicts) {
+            self.apply_verdict(serial, Judged { verdict, block, is_final: false }, now_ms);
         }
     }
 
@@ -158,7 +154,7 @@ impl RequestPool {
         if judged.block > self.stats.head {
             self.screener.early.insert(serial, judged);
         // A block that came meanwhile is newer than the verdict.
-        } else if !self.admit_if_known(serial, judged.is_direct(), now_ms) {
+        } else if !self.admit_if_known(serial, now_ms) {
             self.judge(serial, judged, now_ms);
         }
     }
@@ -176,51 +172,51 @@ impl RequestPool {
     }
 
     fn next_screening(&mut self, now_ms: u64) -> Option<Screening> {
-        let mut screening = Screening {
-            requests: Vec::new(),
-            serials: Vec::new(),
-            finalized: self.stats.finalized,
-            limbs: 0,
-        };
+        let mut screening = Screening { reads: Vec::new(), finalized: self.stats.finalized, limbs: 0 };
         let room_limbs = self.screener.room_limbs().min(LIMBS_PER_SCREENING);
         while screening.limbs < room_limbs
             && let Some(serial) =
                 self.screener.queue.pop(|it| now_ms <= self.entries[&it].opened_ms + FRESH_MS)
         {
-            if !self.admit_if_known(serial, true, now_ms) {
-                let Entry { id, signed, .. } = &self.entries[&serial];
-                screening.requests.push((*id, signed.clone(), self.may_go_directly(signed)));
-                screening.serials.push(serial);
-                screening.limbs += signed.request.cost();
+            if !self.admit_if_known(serial, now_ms) {
+                let Entry { call, cost, .. } = &self.entries[&serial];
+                screening.reads.push((serial, call.way.clone()));
+                screening.limbs += cost;
             }
         }
-        (!screening.serials.is_empty()).then_some(screening)
+        (!screening.reads.is_empty()).then_some(screening)
     }
 
-    fn judge(&mut self, serial: Serial, Judged { verdict, may_go_directly, block }: Judged, now_ms: u64) {
-        let Entry { id, signed, .. } = &self.entries[&serial];
-        let (basis, grantors) = match verdict {
-            Verdict { is_allowed: true, is_permanent: true, .. } if may_go_directly => {
-                (Basis::OldGrant(block), verdict.grantors)
+    fn judge(&mut self, serial: Serial, Judged { verdict, block, is_final }: Judged, now_ms: u64) {
+        let Verdict { is_allowed, is_permanent, is_public, grantors, requested_at } = verdict;
+        let allowance = match (&self.entries[&serial].call.way, requested_at) {
+            (Way::Direct(_), _) if is_allowed && is_permanent => {
+                let basis = if is_final { Basis::OldGrant } else { Basis::Grant(block) };
+                Ok(Allowance { grantors, is_public: false, basis })
             }
-            // A public value has one shared request, so an old one must do as well as a new one would.
-            Verdict { requested_at: Some(block), is_public: true, .. } => {
-                (Basis::Ledger(Some(block)), verdict.grantors)
+            (Way::Direct(_), _) => {
+                Err((ProblemKind::Denied, "no permanent grant lets the permit read every handle"))
             }
             // A request that got into a block while it was allowed is owed its answer for good. But the ledger is full
-            // of old ones that anyone can replay, so no grantor is charged for it, and it is best effort.
-            Verdict { requested_at: Some(block), .. } => (Basis::Ledger(Some(block)), Vec::new()),
-            _ if signed.request.expiry < self.head_timestamp => {
-                return self.refuse(serial, Problem::new(ProblemKind::Expired, "the request has expired"));
+            // of old ones that anyone can replay, so no grantor is charged for it, and it is best effort. A public value
+            // has one shared request, so an old one must do as well as a new one would.
+            (Way::Ledger(..), Some(_)) => {
+                let grantors = if is_public { grantors } else { Vec::new() };
+                Ok(Allowance { grantors, is_public, basis: Basis::Ledger(requested_at) })
             }
-            Verdict { is_allowed: true, .. } => (Basis::Ledger(None), verdict.grantors),
-            _ => {
-                let message = "the access list does not let the reader read every handle";
-                return self.refuse(serial, Problem::new(ProblemKind::Denied, message));
+            (Way::Ledger(_, signed), None) if signed.request.expiry < self.head_timestamp => {
+                Err((ProblemKind::Expired, "the request has expired"))
+            }
+            (Way::Ledger(..), None) if is_allowed => {
+                Ok(Allowance { grantors, is_public, basis: Basis::Ledger(None) })
+            }
+            (Way::Ledger(..), None) => {
+                Err((ProblemKind::Denied, "the access list does not let the reader read every handle"))
             }
         };
-        let request = Arc::unwrap_or_clone(Allowed::directly(*id, &signed.request, grantors, block).request);
-        let is_public = verdict.is_public && matches!(basis, Basis::Ledger(_));
-        self.admit(serial, &Requested { is_public, ..request }, basis, now_ms);
+        match allowance {
+            Ok(allowance) => self.admit(serial, allowance, now_ms),
+            Err((kind, message)) => self.refuse(serial, Problem::new(kind, message)),
+        }
     }
 }

@@ -2,12 +2,17 @@
 
 use std::collections::VecDeque;
 
-use metrics::histogram;
+use metrics::{counter, gauge, histogram};
 use serde::Serialize;
 use utoipa::ToSchema;
 use veilpay_protocol::ChainUpdate;
 use veilpay_protocol::gateway::ProblemKind;
 
+use super::{Lane, PerLane, Phase, RequestPool};
+
+/// Only about so many entries are looked at, since the pool is in use meanwhile.
+const SAMPLE: usize = 2_048;
+const WAITS: [&str; 6] = ["ledger", "values", "other_gateways", "room", "answers", "reader"];
 const RECENT_WAITS: usize = 4096;
 const RECENT_MS: u64 = 60_000;
 
@@ -39,8 +44,10 @@ pub struct Status {
     pub denied: u64,
     pub rate_limited: u64,
     pub key_nodes_up: usize,
-    /// Which those are. A stream stays open to a key node that can answer nothing new, so their number says too little.
+    /// Which those are. One may reply and yet answer nothing new, so their number says too little.
     pub key_nodes_reached: Vec<usize>,
+    /// While no payslip gets a quorum, the operators that give this gateway no votes, or wrong ones.
+    pub operators_withholding: Vec<usize>,
     /// From arrival to answer, over the latest requests of the last minute.
     #[schema(required)]
     pub wait_s: Option<Waits>,
@@ -114,7 +121,43 @@ impl Stats {
             rate_limited,
             key_nodes_up: key_nodes_reached.len(),
             key_nodes_reached,
+            operators_withholding: Vec::new(),
             wait_s,
+        }
+    }
+}
+
+impl RequestPool {
+    /// Metrics that say what open reads wait for, and which key nodes are slow.
+    pub fn publish_load(&self) {
+        let (mut counts, mut unscreened) = (PerLane::<[u32; WAITS.len()]>::default(), 0_u32);
+        for entry in self.entries.values().take(SAMPLE) {
+            let wait = match entry.phase {
+                Phase::Screening | Phase::Relaying | Phase::Unsettled => 0,
+                Phase::Searching(_) => 1,
+                Phase::Held => 2,
+                Phase::Queued => 3,
+                Phase::Asked => 4,
+                Phase::Served => 5,
+            };
+            *entry.route.map_or(&mut unscreened, |route| &mut counts[route.lane()][wait]) += 1;
+        }
+        let weight = (self.entries.len() as f64 / SAMPLE as f64).max(1.0);
+        gauge!("veilpay_gateway_unscreened_requests").set(f64::from(unscreened) * weight);
+        for lane in Lane::ALL {
+            for (wait, count) in WAITS.into_iter().zip(counts[lane]) {
+                gauge!("veilpay_gateway_waiting_requests", "lane" => lane.name(), "for" => wait)
+                    .set(f64::from(count) * weight);
+            }
+            gauge!("veilpay_gateway_passed_over_requests", "lane" => lane.name())
+                .set(self.backlogs[lane].passed_over() as f64);
+            for (call, asks) in ["first", "hedged"].into_iter().zip(self.dispatcher.asks[lane]) {
+                counter!("veilpay_gateway_asks_total", "lane" => lane.name(), "call" => call).absolute(asks);
+            }
+            for key_node in 0..self.key_nodes {
+                gauge!("veilpay_gateway_key_node_delay_seconds", "lane" => lane.name(), "key_node" => key_node.to_string())
+                    .set(seconds(self.dispatcher.expected_ms(lane, key_node, self.polled_ms)));
+            }
         }
     }
 }

@@ -17,8 +17,6 @@ fn an_idle_key_node_that_every_read_needs_costs_only_its_round_trip() {
             fleet.health[..4].fill(DEAD);
             fleet.health[4..4 + far].fill(Health { round_trip_ms, ..WELL });
             fleet.play(7, [0; 5]);
-            // Payslips have a quarter of the credit, which bounds what can be on the wire.
-            let per_s = if kind == Kind::Payslip { per_s / 4 } else { per_s };
             fleet.play(20, Kind::ALL.map(|it| if it == kind { per_s } else { 0 }));
             let p99_ms = fleet.p99_ms(kind);
             assert!(p99_ms < round_trip_ms + 200, "{kind:?} took {p99_ms} ms, {round_trip_ms} ms from {far}");
@@ -30,7 +28,7 @@ fn an_idle_key_node_that_every_read_needs_costs_only_its_round_trip() {
 fn five_key_nodes_that_are_far_and_lack_cores_still_share_a_light_load() {
     for round_trip_ms in [30, 200, 1_000] {
         let mut fleet = Fleet::new(WELL);
-        fleet.health[..5].fill(Health { per_s: 64, is_generous: true, round_trip_ms, ..WELL });
+        fleet.health[..5].fill(Health { per_s: 64, round_trip_ms, ..WELL });
         let load = [0, 0, 128, 0, 0];
         fleet.play(60, load);
         assert!(measure(&mut fleet, 120, load).opened_per_s >= 124, "{round_trip_ms} ms away");

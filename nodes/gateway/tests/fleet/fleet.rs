@@ -1,4 +1,4 @@
-//! Several real pools in simulated time, with readers who hedge as the client does. Operators are prompt.
+//! Several real pools in simulated time, with readers who hedge as the client does. One prompt operator stands for all.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -8,18 +8,21 @@ use axum::body::Bytes;
 use foldhash::HashMap;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use veilpay_gateway::pool::{Action, Call, Cursor, Lane, POLL_MS, Screening, Verdict, Verdicts};
+use veilpay_gateway::pool::{
+    Action, Call, Cursor, OperatorVotes, POLL_MS, ReadKey, Screening, Verdict, Verdicts, Wanted,
+};
 use veilpay_gateway::{RequestPool, Settings};
 use veilpay_protocol::checkpoint::ProvedValue;
-use veilpay_protocol::gateway::{DecryptCall, HEDGE_STEP_MS};
-use veilpay_protocol::stream::Want;
+use veilpay_protocol::gateway::HEDGE_STEP_MS;
+use veilpay_protocol::permit::{Permit, SignedPermit};
 use veilpay_protocol::{
-    BatchId, Block, BlockId, ChainUpdate, Committee, Event, GatewayInfo, Grantor, Handle, KeyNodeInfo,
-    Network, OperatorInfo, PermanentGrant, Program, Request, RequestId, Signature, Tier,
+    BatchId, Block, BlockId, ChainUpdate, Class, Committee, Digest, Event, GatewayInfo, Grantor, Handle,
+    Identity, KeyNodeInfo, Network, OperatorInfo, PermanentGrant, Program, Signature, SignedVotes, Tier,
+    Vote,
 };
 use veilpay_reads::NodeSet;
 
-use crate::key_node::{Health, KeyNode, Stream};
+use crate::key_node::{Health, KeyNode};
 
 pub const FINALITY_BLOCKS: u64 = 6;
 /// Of the eight. All rates are given for eight, and each of these gets its true share.
@@ -29,11 +32,11 @@ const BATCH: BatchId = BatchId::new(0, Tier::Covered);
 /// A reader verifies its answers before it hangs up.
 const VERIFYING_MS: u64 = 40;
 
-pub fn uncomputed() -> Handle {
+fn uncomputed() -> Handle {
     handle(usize::MAX)
 }
 
-pub fn ciphertext() -> Bytes {
+fn ciphertext() -> Bytes {
     Bytes::from_static(&[0; 32])
 }
 
@@ -55,8 +58,9 @@ impl Kind {
 
 struct Read {
     kind: Kind,
-    id: RequestId,
-    request: Request,
+    id: ReadKey,
+    permit: SignedPermit,
+    handles: Vec<Handle>,
     /// When an answer could first exist.
     due_ms: u64,
     opened_ms: Option<u64>,
@@ -80,6 +84,7 @@ enum Step {
 
 pub struct Fleet {
     network: Network,
+    operator: Identity,
     pools: Vec<RequestPool>,
     key_nodes: Vec<KeyNode>,
     pub health: [Health; 13],
@@ -99,7 +104,7 @@ pub struct Fleet {
     /// Each gateway's, by the time at which they come back.
     screenings: [VecDeque<(u64, Screening)>; GATEWAYS],
     reads: Vec<Read>,
-    places: HashMap<RequestId, usize>,
+    places: HashMap<ReadKey, usize>,
     steps: BTreeMap<u64, Vec<(usize, Step)>>,
     rng: StdRng,
     now_ms: u64,
@@ -110,19 +115,25 @@ pub struct Fleet {
 impl Fleet {
     pub fn new(health: Health) -> Self {
         let (address, url) = (Address::ZERO, String::new);
+        let operator = Identity::from_secret(&[1; 32]).unwrap();
         let network = Network {
             key_nodes: Committee::new(
                 9,
                 vec![KeyNodeInfo { address, sealing_key: B256::ZERO, url: url() }; 13],
             ),
-            operators: Committee::new(14, vec![OperatorInfo { address, url: url() }; 20]),
+            operators: Committee::new(1, vec![OperatorInfo { address: operator.address(), url: url() }]),
             gateways: vec![GatewayInfo { address, url: url() }; GATEWAYS],
             ..Network::default()
         };
-        let pool = |_| RequestPool::new(&network, Settings::default());
+        let pool = |_| {
+            let mut pool = RequestPool::new(&network, Settings::default());
+            Class::ALL.into_iter().for_each(|class| pool.on_stream(0, class, true));
+            pool
+        };
         Self {
             pools: (0..GATEWAYS).map(pool).collect(),
             network,
+            operator,
             key_nodes: (0..13).map(|_| KeyNode::default()).collect(),
             health: [health; 13],
             silent_gateways: 0,
@@ -221,13 +232,18 @@ impl Fleet {
         if let Some(timeout_ms) = self.timeout_ms {
             self.steps.entry(due_ms + timeout_ms).or_default().push((place, Step::TimeOut));
         }
-        let request = Request::new(reader, handles, U256::from(place).into(), u64::MAX);
-        let (id, answers) = (request.id(&self.network), NodeSet::default());
+        let (session_key, expires_at) = (U256::from(place).into(), self.head + 3_000);
+        let permit =
+            Permit { account: reader, session_key, app: Address::ZERO, expires_at, gateways: B256::ZERO };
+        let (permit, answers) =
+            (SignedPermit { permit, signature: Signature::default() }, NodeSet::default());
+        let id = call(&self.network, permit, &handles, 0).key;
         self.places.insert(id, place);
         self.reads.push(Read {
             kind,
             id,
-            request,
+            permit,
+            handles,
             due_ms,
             opened_ms: None,
             has_timed_out: false,
@@ -247,18 +263,20 @@ impl Fleet {
             let read = &mut self.reads[place];
             match step {
                 Step::Call(rank) if read.is_waiting() => {
-                    let (hedge, signature) =
-                        (read.calls.iter().flatten().count() as u8, Signature::default());
-                    let call =
-                        DecryptCall { request: read.request.clone(), signature: signature.into(), hedge };
+                    let call = call(
+                        &self.network,
+                        read.permit,
+                        &read.handles,
+                        read.calls.iter().flatten().count() as u8,
+                    );
                     read.calls[rank] = Some(Cursor::default());
-                    let call = Call::new(&self.network, call).unwrap();
                     self.pools[(place + rank) % GATEWAYS].open(call, [127, 0, 0, 1].into(), self.now_ms);
                 }
                 Step::TimeOut if read.is_waiting() => {
                     read.has_timed_out = true;
                     self.pools.iter_mut().for_each(|pool| pool.close(read.id));
-                    let (kind, Request { reader, handles, .. }) = (read.kind, read.request.clone());
+                    let (kind, reader, handles) =
+                        (read.kind, read.permit.permit.account, read.handles.clone());
                     self.ask(kind, reader, handles, self.now_ms + 1, self.now_ms + 1);
                 }
                 Step::Call(_) | Step::TimeOut => {}
@@ -275,7 +293,9 @@ impl Fleet {
             match action {
                 Action::Notify(id) => {
                     let (place, read) = (self.places[&id], &mut self.reads[self.places[&id]]);
-                    let update = read.calls[rank_of(place)].as_mut().and_then(|it| pool.next_update(id, it));
+                    let update = read.calls[rank_of(place)]
+                        .as_mut()
+                        .and_then(|it| pool.progress(id)?.next_update(0, it));
                     let shares = update.iter().flat_map(|it| &it.answers).flat_map(|it| &it.shares);
                     read.answers = shares.fold(read.answers, |all, share| all.with(share.key_node.into()));
                     if read.answers.len() >= 9 && read.opened_ms.is_none() {
@@ -293,60 +313,63 @@ impl Fleet {
                 }
                 Action::Screen(screening) => {
                     let cost_us = self.screened_per_s.map_or(0, |per_s| 1_000_000 / u64::from(share(per_s)));
-                    self.ledger_free_us =
-                        self.ledger_free_us.max(now_ms * 1_000) + cost_us * screening.requests.len() as u64;
+                    self.ledger_free_us = self.ledger_free_us.max(now_ms * 1_000)
+                        + cost_us * screening.questions().len() as u64;
                     self.screenings[gateway]
                         .push_back((self.ledger_free_us / 1_000 + self.ledger_round_trip_ms, screening));
                 }
                 Action::Fetch(mut fetch) => {
-                    fetch.set_reply(vec![Some(old_value()); fetch.handles.len()]);
+                    match fetch.wanted {
+                        Wanted::Paths => fetch.set_values(vec![Some(old_value()); fetch.handles.len()]),
+                        Wanted::Ciphertexts => {
+                            fetch.set_ciphertexts(vec![Some(ciphertext()); fetch.handles.len()])
+                        }
+                    }
                     pool.on_fetched(fetch, &BTreeMap::new(), now_ms);
+                }
+                Action::Ask(call) => {
+                    self.asks += call.call.asks.len();
+                    self.key_nodes[call.key_node].receive(gateway, call, now_ms);
                 }
                 Action::Submit(_) => unreachable!("all reads are direct"),
             }
         }
-        while let Some((_, screening)) = self.screenings[gateway].pop_front_if(|(at_ms, _)| *at_ms <= now_ms)
+        while let Some((_, mut screening)) =
+            self.screenings[gateway].pop_front_if(|(at_ms, _)| *at_ms <= now_ms)
         {
-            let verdicts = screening.requests.iter().map(|(_, signed, _)| Verdict {
+            let verdicts = screening.questions().map(|asked| Verdict {
                 is_allowed: true,
                 is_permanent: true,
-                grantors: vec![firm_of(signed.request.reader); signed.request.handles.len()],
+                grantors: vec![firm_of(asked.read.reader); asked.read.handles.len()],
                 ..Verdict::default()
             });
-            let verdicts = Verdicts { block: self.head, verdicts: verdicts.collect() };
-            pool.on_screened(screening, Some(verdicts), now_ms);
+            let verdicts = Verdicts { block: self.head - FINALITY_BLOCKS, verdicts: verdicts.collect() };
+            pool.on_screened_earlier(&mut screening, verdicts, now_ms);
+            pool.on_screened(screening, Some(Verdicts { block: self.head, verdicts: Vec::new() }), now_ms);
+        }
+        for class in Class::ALL {
+            let wanted = pool.next_message(0, class, now_ms).into_iter().flat_map(|it| it.add);
+            let vote = |list: Vec<_>| Vote::on_list(&list, &vec![Digest::of(&ciphertext()); list.len()]);
+            let votes: Vec<_> = wanted.filter(|list| *list != [uncomputed()]).map(vote).collect();
+            if !votes.is_empty() {
+                let signed = SignedVotes::sign(&self.network, &self.operator, votes);
+                pool.on_votes(class, &OperatorVotes::check(&self.network, 0, signed).unwrap(), now_ms);
+            }
         }
     }
 
     fn move_key_node(&mut self, at: usize) {
-        let (node, health) = (&mut self.key_nodes[at], self.health[at]);
-        let is_alive = health.per_s > 0;
-        if node.streams.is_empty() == is_alive {
-            *node = KeyNode::default();
-            for (gateway, lane) in (0..GATEWAYS).flat_map(|gateway| Lane::ALL.map(|lane| (gateway, lane))) {
-                self.pools[gateway].on_stream(at, lane, is_alive);
-                node.streams.extend(is_alive.then(|| ((gateway, lane), Stream::new(lane))));
-            }
-        }
-        self.pools.iter_mut().for_each(|pool| pool.on_round_trip(at, health.round_trip_ms));
-        node.work(Health { per_s: share(health.per_s), ..health }, self.head, self.now_ms + 370 * at as u64);
-        let id_of = |want: &Want| match want {
-            Want::Direct { signed, .. } => {
-                self.reads[U256::from_be_bytes(signed.request.public_key.0).to::<usize>()].id
-            }
-            _ => unreachable!("all reads are direct"),
-        };
-        for (&(gateway, lane), stream) in node.streams.range_mut((self.silent_gateways, Lane::Awaited)..) {
-            for push in stream.take_pushes(health, self.now_ms) {
-                self.pools[gateway].on_push(at, lane, push, self.now_ms);
-            }
-            // An outbox holds two.
-            for message in std::iter::from_fn(|| self.pools[gateway].next_message(at, lane)).take(2) {
-                self.asks += message.add.len();
-                stream.receive(message, id_of);
-            }
+        let health = Health { per_s: share(self.health[at].per_s), ..self.health[at] };
+        for (gateway, call, shares) in
+            self.key_nodes[at].work(health, self.head, self.now_ms, 370 * at as u64)
+        {
+            self.pools[gateway].on_shares(call, shares, self.now_ms);
         }
     }
+}
+
+fn call(network: &Network, permit: SignedPermit, handles: &[Handle], hedge: u8) -> Call {
+    Call::direct(network, permit, veilpay_protocol::Read::new(handles.to_vec()), &[], hedge).unwrap()
 }
 
 /// Of 14 limbs.

@@ -11,8 +11,7 @@ mod timeouts;
 use fleet::{Fleet, Kind};
 use key_node::Health;
 
-const WELL: Health =
-    Health { per_s: 24_000, blocks_behind: 0, stall_ms: 0, is_generous: false, round_trip_ms: 0 };
+const WELL: Health = Health { per_s: 24_000, blocks_behind: 0, stall_ms: 0, round_trip_ms: 0 };
 /// As on a machine of which other tenants take a third.
 const SLOW: Health = Health { per_s: 7_000, stall_ms: 200, ..WELL };
 const DEAD: Health = Health { per_s: 0, ..WELL };
@@ -56,10 +55,10 @@ fn five_slow_key_nodes_share_a_flood_and_uncomputed_values_do_not_triple_it() {
 }
 
 #[test]
-fn five_slow_key_nodes_share_old_values_even_if_their_credit_does_not_show_that_they_are_slow() {
+fn five_slow_key_nodes_share_old_values_though_they_are_unequal() {
     let mut fleet = Fleet::new(WELL);
     for (health, per_s) in fleet.health.iter_mut().zip([1_000, 2_000, 2_000, 3_000, 4_000]) {
-        *health = Health { per_s, is_generous: true, ..SLOW };
+        *health = Health { per_s, ..SLOW };
     }
     assert!(measure(&mut fleet, 15, [0, 0, 8_000, 0, 0]).old_value_p99_ms < 2_000);
 }
@@ -68,7 +67,7 @@ fn five_slow_key_nodes_share_old_values_even_if_their_credit_does_not_show_that_
 fn five_key_nodes_that_lack_cores_share_a_light_load_of_any_kind() {
     for kind in [Kind::Payslip, Kind::Statement, Kind::OldValue, Kind::Unrecorded] {
         let mut fleet = Fleet::new(WELL);
-        fleet.health[..5].fill(Health { per_s: 64, is_generous: true, ..WELL });
+        fleet.health[..5].fill(Health { per_s: 64, ..WELL });
         // Twice what one of them can do.
         let load = Kind::ALL.map(|it| if it == kind { 128 } else { 0 });
         fleet.play(60, load);

@@ -12,7 +12,7 @@ fn load(payments: u32, others: u32) -> [u32; 5] {
 /// So many key nodes are slow, and two others have just been killed.
 fn at_the_peak(slow: usize, per_s: u32) -> Fleet {
     let mut fleet = Fleet::new(WELL);
-    fleet.health[2..2 + slow].fill(Health { per_s, is_generous: true, ..SLOW });
+    fleet.health[2..2 + slow].fill(Health { per_s, ..SLOW });
     fleet.play(FINALITY_BLOCKS, load(2_500, 5_000));
     fleet.health[..2].fill(DEAD);
     fleet

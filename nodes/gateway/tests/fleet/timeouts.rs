@@ -11,9 +11,7 @@ fn assert_serves_at_capacity(kind: Kind, firms: u32, firms_are_equal: bool) {
     let mut fleet = Fleet::new(Health { per_s: KEY_NODE_PER_S, ..WELL });
     fleet.health[..4].fill(DEAD);
     (fleet.timeout_ms, fleet.firms, fleet.firms_are_equal) = (Some(10_000), firms, firms_are_equal);
-    // Even a payslip that has been answered is cancelled, which takes a key node a tenth as long again.
-    let capacity_per_s = if kind == Kind::Payslip { KEY_NODE_PER_S * 10 / 11 } else { KEY_NODE_PER_S };
-    assert_survives_a_flood(fleet, kind, capacity_per_s);
+    assert_survives_a_flood(fleet, kind, KEY_NODE_PER_S);
 }
 
 fn assert_survives_a_flood(mut fleet: Fleet, kind: Kind, capacity_per_s: u32) {

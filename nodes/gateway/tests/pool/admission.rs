@@ -1,14 +1,13 @@
 //! Who is let in, who gives way, and what a refusal costs.
 
 use veilpay_gateway::Settings;
-use veilpay_gateway::pool::{Call, POLL_MS, Signature, Verdict};
-use veilpay_protocol::gateway::{DecryptCall, ProblemKind, Stage};
-use veilpay_protocol::stream::Want;
-use veilpay_protocol::{
-    Class, Event, Grantor, Handle, Identity, PermanentGrant, Request, RequestId, Requested, Via,
-};
+use veilpay_gateway::pool::{POLL_MS, Verdict};
+use veilpay_protocol::gateway::{ProblemKind, Stage};
+use veilpay_protocol::{Class, Event, Grantor, Handle, Identity, Request, RequestId, Requested, Via};
 
-use crate::world::{FIRM, NO_QUOTA, OTHER_FIRM, WIDE_LIMBS, World, handle, permanent, reader, revocable};
+use crate::world::{
+    Asking, FIRM, NO_QUOTA, OTHER_FIRM, WIDE_LIMBS, World, handle, permanent, reader, revocable,
+};
 
 fn with_room_for(wide_requests: u64) -> World {
     World::with(Settings { open_limbs: wide_requests * WIDE_LIMBS, ..Settings::default() })
@@ -19,26 +18,28 @@ fn ask_wide(world: &mut World, reader: &Identity, count: usize) -> Vec<RequestId
     calls.iter().map(|call| world.call(call)).collect()
 }
 
-/// What the pool says before any signature is looked at.
-fn precheck(world: &mut World, call: &DecryptCall) -> Result<Signature, Option<u64>> {
-    let call = Call::new(&world.network, call.clone()).unwrap();
-    world.pool.precheck(&call, world.now_ms).map_err(|problem| problem.retry_after_ms)
+/// For how long a call is sent away, before the ledger is asked about it.
+fn sent_away_ms(world: &mut World, call: &Asking) -> Option<u64> {
+    let id = world.call(call);
+    world.pool.close(id);
+    world.heard[&id].problem.as_ref()?.retry_after_ms
 }
 
 #[test]
-fn copies_of_a_request_cost_no_signature_check_and_no_room_and_hold_up_neither_it_nor_its_readers_others() {
+fn copies_of_a_read_cost_no_room_and_hold_up_neither_it_nor_its_readers_others() {
     let (mut world, worker) = (with_room_for(1), reader());
     let [overheard, other] = [1, 2].map(|n| world.request_of(&worker, &[handle(n)]));
-    let copies: Vec<_> =
-        (0..2100).map(|_| world.call(&DecryptCall { hedge: 9, ..overheard.clone() })).collect();
-    assert_eq!(precheck(&mut world, &overheard), Ok(Signature::Known));
+    let copies: Vec<_> = (0..2100).map(|_| world.call(&Asking { hedge: 9, ..overheard.clone() })).collect();
+
     let ids = [copies[0], world.call(&overheard), world.call(&other)];
-    assert_eq!((world.screen(permanent(FIRM)), world.answer(0..13)), (2, 2 * 13));
+    assert_eq!(world.screen(permanent(FIRM)), 2);
+    world.serve();
+    assert_eq!(world.asks.len(), 2 * 9);
     assert!(ids.iter().all(|&id| world.is_served(id)));
 }
 
 #[test]
-fn a_full_gateway_refuses_before_the_signature_and_sends_a_caller_away_for_as_long_as_others_have_waited() {
+fn a_full_gateway_sends_a_read_away_for_as_long_as_others_have_waited() {
     let (mut world, worker) = (with_room_for(1), reader());
     let (_, payslip) = world.pay_to(&worker, handle(1));
     let grants = payslip.request.grants;
@@ -51,7 +52,7 @@ fn a_full_gateway_refuses_before_the_signature_and_sends_a_caller_away_for_as_lo
     for waited_ms in [1_000, 5_000, 20_000] {
         world.pass(waited_ms - world.now_ms);
         let call = statement(&mut world);
-        assert_eq!(precheck(&mut world, &call), Err(Some(waited_ms)));
+        assert_eq!(sent_away_ms(&mut world, &call), Some(waited_ms));
     }
 }
 
@@ -66,16 +67,16 @@ fn a_reader_beyond_its_allowance_is_refused_unscreened_until_just_when_it_is_tol
     ask_wide(&mut world, &greedy, 1);
     world.screen(permanent(FIRM));
     ask_wide(&mut world, &greedy, 1);
-    let retry_after_ms = precheck(&mut world, &call).unwrap_err().unwrap();
+    let retry_after_ms = sent_away_ms(&mut world, &call).unwrap();
     world.now_ms += retry_after_ms - 1;
-    assert!(precheck(&mut world, &call).is_err());
+    assert!(sent_away_ms(&mut world, &call).is_some());
     world.now_ms += 1;
-    assert_eq!(precheck(&mut world, &call), Ok(Signature::Unchecked));
+    assert_eq!(sent_away_ms(&mut world, &call), None);
 
     let (_, payslip) = world.pay_to(&greedy, handle(1));
     ask_wide(&mut world, &greedy, 10);
     world.screen(permanent(FIRM));
-    assert_eq!(precheck(&mut world, &payslip), Ok(Signature::Unchecked), "a payslip does not count");
+    assert_eq!(sent_away_ms(&mut world, &payslip), None, "a payslip does not count");
 }
 
 #[test]
@@ -126,7 +127,7 @@ fn what_anyone_can_send_in_a_grantors_name_takes_nothing_from_its_readers() {
 
 #[test]
 fn a_reader_who_asks_for_seven_handles_forty_times_a_second_is_never_limited() {
-    let (mut world, busy) = (World::new(), reader());
+    let (mut world, busy) = (World::by_ledger(), reader());
     for second in 1..=120 {
         let calls: Vec<_> = (0..40).map(|_| world.request_of(&busy, &[handle(1); 7])).collect();
         calls.iter().for_each(|call| _ = world.call(call));
@@ -139,10 +140,8 @@ fn a_reader_who_asks_for_seven_handles_forty_times_a_second_is_never_limited() {
 #[test]
 fn strangers_who_ask_for_public_handles_share_a_small_budget_and_hold_up_nobodys_own_request() {
     for publisher in [FIRM, NO_QUOTA] {
-        let (mut world, public) = (World::new(), Verdict { is_public: true, ..revocable(publisher) });
-        let shared = |world: &World, at| {
-            DecryptCall::from(Request::public(vec![handle(at)]).sign(&world.network, &Identity::anyone()))
-        };
+        let (mut world, public) = (World::by_ledger(), Verdict { is_public: true, ..revocable(publisher) });
+        let shared = |at| Asking::from(Request::public(vec![handle(at)]));
         let mut gas = 0;
         for second in 1..=10 {
             // From fresh accounts, and in the name that all share, for the victim's handle and for others.
@@ -157,8 +156,8 @@ fn strangers_who_ask_for_public_handles_share_a_small_budget_and_hold_up_nobodys
         }
         assert!(gas <= 11_200_000, "strangers had {gas} gas spent in ten seconds");
 
-        let own = shared(&world, 9);
-        let ids = [world.call(&own), world.call(&shared(&world, 9))];
+        let own = shared(9);
+        let ids = [world.call(&own), world.call(&shared(9))];
         world.screen(public);
         world.pass(500);
         assert_eq!(world.submitted().iter().filter(|id| ids.contains(id)).count(), 1);
@@ -191,7 +190,7 @@ fn best_effort_costs_a_tenth_of_what_the_account_is_given_however_long_it_goes_o
 
 #[test]
 fn a_stranger_who_has_spent_the_tenth_and_stays_only_delays_a_reader_without_a_quota() {
-    const BALANCE_WEI: u128 = 20_000_000;
+    const BALANCE_WEI: u128 = 27_300_000;
     const HOUR_MS: u64 = 3_600_000;
     let mut world = World::new();
     world.pool.on_funds(BALANCE_WEI, 1);
@@ -209,7 +208,7 @@ fn a_stranger_who_has_spent_the_tenth_and_stays_only_delays_a_reader_without_a_q
         submitted.extend(world.submitted());
         assert!(hour < 4 || submitted.contains(&honest), "{:?}", world.refusal(honest));
     }
-    // Each is alone in its batch, and so counts 110,100 gas.
+    // Each is alone in its batch, and so counts 150,100 gas.
     assert!((17..=19).contains(&submitted.len()), "{} in a day", submitted.len());
 
     // One that the account could never pay for would otherwise stand in the way for good.
@@ -224,6 +223,7 @@ fn a_stranger_who_has_spent_the_tenth_and_stays_only_delays_a_reader_without_a_q
 fn a_strangers_public_requests_on_the_ledger_take_no_room_from_the_shared_one() {
     for (junk_is_old, own_is_old) in [(false, false), (true, true), (true, false)] {
         let mut world = with_room_for(64);
+        world.via = Via::Ledger;
         let verdict =
             |is_old: bool| Verdict { is_public: true, requested_at: is_old.then_some(0), ..revocable(FIRM) };
         let junk: Vec<_> = (0..1_000).map(|_| world.request_of(&Identity::anyone(), &[handle(9)])).collect();
@@ -239,7 +239,7 @@ fn a_strangers_public_requests_on_the_ledger_take_no_room_from_the_shared_one() 
         world.screen(verdict(true));
         assert!(world.limited(&junk) > 0, "the gateway is not full");
 
-        let own = Request::public(vec![handle(1)]).sign(&world.network, &Identity::anyone());
+        let own = Request::public(vec![handle(1)]);
         let own = world.call(&own.into());
         world.screen(verdict(own_is_old));
         assert_eq!(world.refusal(own), None, "old junk: {junk_is_old}, old request: {own_is_old}");
@@ -252,19 +252,20 @@ fn strangers_with_many_contracts_do_not_keep_out_a_shared_request_that_is_old() 
     for account in 10..100 {
         world.open(permanent(Grantor { account: [account; 20].into(), has_quota: false }));
     }
-    let own = Request::public(vec![handle(1)]).sign(&world.network, &Identity::anyone());
+    let own = Request::public(vec![handle(1)]);
     let own = world.call(&own.into());
     world.screen(Verdict { is_public: true, requested_at: Some(0), ..revocable(FIRM) });
     assert_eq!(world.refusal(own), None, "an old shared request was refused");
     assert_eq!(world.class_of(own), Some(Class::Covered));
-    assert!(world.held[0].iter().any(|held| held.want == Want::Shared { handle: handle(1), block: 0 }));
+    world.serve();
+    assert!(world.is_served(own));
 }
 
 #[test]
 fn a_firms_old_shared_requests_give_way_to_its_new_one_and_to_its_readers() {
     let mut world = with_room_for(8);
     let shared = |world: &mut World, at, requested_at| {
-        let call = Request::public(vec![handle(at)]).sign(&world.network, &Identity::anyone());
+        let call = Request::public(vec![handle(at)]);
         let id = world.call(&call.into());
         world.screen(Verdict { is_public: true, requested_at, ..revocable(FIRM) });
         id
@@ -277,7 +278,7 @@ fn a_firms_old_shared_requests_give_way_to_its_new_one_and_to_its_readers() {
 
 #[test]
 fn replaying_a_readers_requests_does_not_use_up_its_allowance() {
-    let (mut world, victim) = (World::new(), reader());
+    let (mut world, victim) = (World::by_ledger(), reader());
     let replay = |_| world.sign(&victim, &[handle(9); 32], |it| Request { via: Via::Ledger, ..it });
     let replays: Vec<_> = (0..400).map(replay).collect();
     world.commit(replays.iter().map(|call| world.requested(call)).collect());
@@ -290,21 +291,17 @@ fn replaying_a_readers_requests_does_not_use_up_its_allowance() {
 
 #[test]
 fn opening_an_overheard_request_again_and_again_does_not_use_up_its_readers_allowance() {
-    let (mut world, victim) = (World::new(), reader());
-    let list = [handle(0), handle(1)];
-    world.commit(vec![Event::GrantedForever(PermanentGrant {
-        reader: victim.address(),
-        grantor: FIRM,
-        handles: list.into(),
-    })]);
-    let overheard = world.sign(&victim, &[handle(1); 32], |it| Request { grants: vec![list.into()], ..it });
-    for _ in 0..1000 {
+    let (mut world, victim) = (World::by_ledger(), reader());
+    let overheard = world.request_of(&victim, &[handle(1); 32]);
+    for _ in 0..400 {
         let id = world.call(&overheard);
+        world.screen(revocable(FIRM));
         world.pool.close(id);
     }
-    let ids = ask_wide(&mut world, &victim, 1);
-    world.screen(permanent(FIRM));
-    assert_eq!(world.asked_of(0), ids);
+    world.submitted();
+    let ids = ask_wide(&mut world, &victim, 300);
+    world.screen(revocable(FIRM));
+    assert_eq!(world.limited(&ids), 0);
 }
 
 /// 512 of them in one screening took 31 million gas, and 171 with lists 45 million. Honest ones take 5.
@@ -316,7 +313,7 @@ fn handles_that_claim_no_limbs_do_not_swell_a_screening() {
         world.call(&call);
     }
     world.pass(1);
-    assert_eq!(world.screenings[0].requests.len(), 4_096_usize.div_ceil(8 + 32));
+    assert_eq!(world.screenings[0].questions().len(), 4_096_usize.div_ceil(8 + 32));
 }
 
 /// How many others are screened before a reader who comes from `caller`, after a flood from free accounts.
@@ -331,9 +328,9 @@ fn screened_before_a_reader_at(caller: [u8; 4], is_overheard: bool) -> usize {
     world.caller = caller.into();
     let id = world.call(&honest);
     let order = std::cell::RefCell::new(Vec::new());
-    world.screen_by(|signed| {
-        order.borrow_mut().push(signed.request.reader);
-        if signed.request == honest.request { permanent(FIRM) } else { Verdict::default() }
+    world.screen_by(|asked| {
+        order.borrow_mut().push(asked.read.reader);
+        if asked.read.reader == honest.request.reader { permanent(FIRM) } else { Verdict::default() }
     });
     assert_eq!(world.limited(&[id]), 0);
     order.into_inner().iter().position(|&reader| reader == honest.request.reader).unwrap()
@@ -353,11 +350,11 @@ fn a_request_that_a_flooder_brought_first_keeps_its_readers_address_when_a_scree
     let honest = world.request_of(&reader(), &[handle(1); 32]);
     flood.iter().chain([&honest]).for_each(|call| _ = world.call(call));
     world.caller = [127, 0, 0, 2].into();
-    let id = world.call(&honest);
+    world.call(&honest);
     for attempt in 0..2 {
         world.pass(1);
         let screening = world.screenings.pop().unwrap();
-        assert!(screening.requests.iter().any(|(it, ..)| *it == id), "attempt {attempt}");
+        assert!(screening.questions().any(|it| it.read.reader == honest.request.reader), "attempt {attempt}");
         world.pool.on_screened(screening, None, world.now_ms);
     }
 }
@@ -373,7 +370,7 @@ fn a_request_whose_screening_fails_waits_at_the_least_crowded_address_that_broug
         world.call(&honest);
         world.pass(u64::from(reader_is_late));
         world.caller = readers;
-        let id = world.call(&honest);
+        world.call(&honest);
         world.pass(u64::from(!reader_is_late));
         let failed = world.screenings.pop().unwrap();
 
@@ -385,13 +382,16 @@ fn a_request_whose_screening_fails_waits_at_the_least_crowded_address_that_broug
         world.pool.on_screened(failed, None, world.now_ms);
         world.pass(1);
         let next = world.screenings.pop().unwrap();
-        assert!(next.requests.iter().any(|(it, ..)| *it == id), "the reader was late: {reader_is_late}");
+        assert!(
+            next.questions().any(|it| it.read.reader == honest.request.reader),
+            "the reader was late: {reader_is_late}"
+        );
     }
 }
 
 #[test]
 fn a_request_that_starts_over_waits_at_an_address_that_joined_it_after_its_admission() {
-    let mut world = World::new();
+    let mut world = World::by_ledger();
     let call = world.request_of(&reader(), &[handle(1); 32]);
     let id = world.call(&call);
     world.screen(revocable(FIRM));
@@ -404,13 +404,14 @@ fn a_request_that_starts_over_waits_at_an_address_that_joined_it_after_its_admis
     world.call(&call);
     world.revert(abandoned);
     world.pass(1);
-    assert!(world.screenings[0].requests.iter().any(|(it, ..)| *it == id));
+    assert!(world.screenings[0].questions().any(|it| it.request == Some(id)));
 }
 
 /// `test_publicValuesBesideAPrivateOneAreChargedToItsGrantor` holds the ledger to these grantors.
 #[test]
 fn a_stranger_who_adds_a_value_of_its_own_to_a_firms_public_ones_takes_no_room_from_the_firm() {
     let mut world = with_room_for(8);
+    world.via = Via::Ledger;
     let junk: Vec<_> =
         (0..500).map(|_| world.request_of(&reader(), &[handle(7), handle(8), handle(9)])).collect();
     let junk: Vec<_> = junk.iter().map(|call| world.call(call)).collect();

@@ -6,30 +6,31 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use veilpay_gateway::pool::{POLL_MS, Verdict, Verdicts};
 use veilpay_protocol::gateway::{ProblemKind, Stage};
-use veilpay_protocol::stream::{Refused, Want};
-use veilpay_protocol::{Grantor, Identity, Request, RequestId};
+use veilpay_protocol::shares::Refused;
+use veilpay_protocol::{Grantor, Request, RequestId};
 
-use crate::world::{FIRM, NO_QUOTA, World, handle, reader, revocable, stranger};
+use crate::world::{Asking, FINDING_MS, FIRM, NO_QUOTA, World, handle, reader, revocable, stranger};
 
 #[test]
-fn no_key_node_is_asked_before_the_request_is_in_a_block_and_then_all_are() {
-    let mut world = World::new();
+fn no_key_node_is_asked_before_the_request_is_final() {
+    let mut world = World::by_ledger();
     let (call, id) = world.open(revocable(FIRM));
     let batch = world.batches.remove(0);
-    assert_eq!((world.stage(id), world.told), (Stage::Queued, 0));
+    assert_eq!((world.stage(id), world.asks.len()), (Stage::Queued, 0));
 
     world.commit(vec![world.requested(&call)]);
     world.pool.on_landed(batch, world.now_ms);
     assert_eq!((world.stage(id), world.screen(stranger())), (Stage::NotFinal, 0));
-    assert!(world.held.iter().all(|held| held[0].want == Want::OnLedger { id, block: 1 }));
+    world.pass(FINDING_MS);
+    assert_eq!(world.asks.len(), 0);
     world.finalize(1);
-    assert_eq!(world.answer(0..13), 13);
+    assert_eq!(world.answer(0..13), 9);
     assert!(world.is_served(id));
 }
 
 #[test]
 fn strangers_and_expired_requests_cost_no_gas() {
-    let mut world = World::new();
+    let mut world = World::by_ledger();
     let (_, denied) = world.open(stranger());
     world.commit_empty(1001);
     let (_, expired) = world.open(revocable(FIRM));
@@ -42,17 +43,17 @@ fn strangers_and_expired_requests_cost_no_gas() {
 
 #[test]
 fn a_request_already_on_the_ledger_is_served_though_it_has_since_expired_and_been_revoked() {
-    let mut world = World::new();
+    let mut world = World::by_ledger();
     world.commit_empty(1001);
     world.finalize(995);
     let (_, id) = world.open(Verdict { requested_at: Some(3), ..stranger() });
-    world.answer(0..13);
+    world.serve();
     assert!(world.is_served(id) && world.submitted().is_empty());
 }
 
 #[test]
 fn a_request_that_its_block_denied_is_sent_again_only_if_it_is_allowed_now() {
-    let mut world = World::new();
+    let mut world = World::by_ledger();
     let (_, id) = world.open(revocable(FIRM));
     for verdict in [revocable(FIRM), stranger()] {
         world.pool.on_landed(world.batches.remove(0), world.now_ms);
@@ -63,7 +64,7 @@ fn a_request_that_its_block_denied_is_sent_again_only_if_it_is_allowed_now() {
 
 #[test]
 fn a_reorganization_sends_again_just_what_the_new_branch_lacks() {
-    let mut world = World::new();
+    let mut world = World::by_ledger();
     let ((kept, kept_id), (lost, lost_id)) = (world.open(revocable(FIRM)), world.open(revocable(FIRM)));
     world.submitted();
     let abandoned = world.commit(vec![world.requested(&kept), world.requested(&lost)]);
@@ -72,7 +73,7 @@ fn a_reorganization_sends_again_just_what_the_new_branch_lacks() {
     world.commit(Vec::new());
     world.commit(vec![world.requested(&kept)]);
     world.screen(revocable(FIRM));
-    assert_eq!((world.submitted(), world.asked_of(0)), (vec![lost_id], vec![kept_id]));
+    assert_eq!(world.submitted(), [lost_id]);
 
     world.finalize(1);
     assert_eq!((world.stage(kept_id), world.stage(lost_id)), (Stage::NotFinal, Stage::Queued));
@@ -80,7 +81,7 @@ fn a_reorganization_sends_again_just_what_the_new_branch_lacks() {
 
 #[test]
 fn a_block_outranks_a_screening_that_was_under_way() {
-    let mut world = World::new();
+    let mut world = World::by_ledger();
     let call = world.request();
     let id = world.call(&call);
     world.pass(10);
@@ -92,11 +93,13 @@ fn a_block_outranks_a_screening_that_was_under_way() {
 #[test]
 fn a_wrong_block_is_looked_up_again_but_not_on_the_word_of_four_key_nodes() {
     for (doubting, screened) in [(4, 0), (5, 1)] {
-        let mut world = World::new();
+        let mut world = World::by_ledger();
         world.commit_empty(1);
         world.finalize(1);
         world.open(Verdict { requested_at: Some(1), ..revocable(FIRM) });
-        world.conclude(0..doubting, &Err(Refused::NotAllowed));
+        world.pass(FINDING_MS);
+        let asked: Vec<_> = world.asks.iter().map(|it| it.0).take(doubting).collect();
+        world.conclude(asked, &Err(Refused::NotAllowed));
         world.pass(250);
         assert_eq!(world.screen(revocable(FIRM)), screened);
     }
@@ -104,7 +107,7 @@ fn a_wrong_block_is_looked_up_again_but_not_on_the_word_of_four_key_nodes() {
 
 #[test]
 fn a_screening_that_takes_long_still_opens_the_request() {
-    let mut world = World::new();
+    let mut world = World::by_ledger();
     let call = world.request();
     let id = world.call(&call);
     world.pass(15_000);
@@ -119,7 +122,7 @@ fn a_screening_that_takes_long_still_opens_the_request() {
 #[test]
 fn a_screening_that_fails_or_reaches_a_backend_from_before_finality_is_repeated() {
     for given in [None, Some(Verdicts { block: 8, verdicts: vec![stranger()] })] {
-        let mut world = World::new();
+        let mut world = World::by_ledger();
         world.commit_empty(15);
         world.finalize(9);
         let call = world.request();
@@ -132,8 +135,8 @@ fn a_screening_that_fails_or_reaches_a_backend_from_before_finality_is_repeated(
 
 #[test]
 fn a_stranger_who_hangs_up_and_comes_back_has_a_request_paid_for_once() {
-    let (mut world, public) = (World::new(), Verdict { is_public: true, ..revocable(FIRM) });
-    let shared = Request::public(vec![handle(1)]).sign(&world.network, &Identity::anyone()).into();
+    let (mut world, public) = (World::by_ledger(), Verdict { is_public: true, ..revocable(FIRM) });
+    let shared = Request::public(vec![handle(1)]).into();
     let ask = |world: &mut World| {
         let id = world.call(&shared);
         world.screen(public.clone());
@@ -152,9 +155,23 @@ fn a_stranger_who_hangs_up_and_comes_back_has_a_request_paid_for_once() {
     assert_eq!(world.submitted(), [id]);
 }
 
+#[test]
+fn callers_who_skip_different_key_nodes_have_their_request_paid_for_once_whoever_leaves() {
+    let mut world = World::by_ledger();
+    let call = world.request();
+    let ids = [0, 1, 2].map(|seat| world.call(&Asking { skip: vec![seat], ..call.clone() }));
+    world.screen(revocable(FIRM));
+    world.pool.close(ids[0]);
+    assert_eq!(world.submitted(), [call.request.id(&world.network)]);
+    world.commit(vec![world.requested(&call)]);
+    world.finalize(1);
+    world.serve();
+    assert!(world.is_served(ids[1]) && world.is_served(ids[2]));
+}
+
 /// Strangers have spent what best effort may cost, and have so many contracts with requests that wait.
 fn poor_gateway(contracts: u8) -> World {
-    let mut world = World::new();
+    let mut world = World::by_ledger();
     world.pool.on_funds(POOR_WEI, 1);
     for account in (10..10 + contracts).cycle().take(100) {
         let call = world.sign(&reader(), &[handle(1)], |it| Request { expiry: u64::MAX, ..it });
@@ -168,6 +185,8 @@ fn poor_gateway(contracts: u8) -> World {
 
 /// At a wei for each gas, its tenth pays for a small request every 80 minutes.
 const POOR_WEI: u128 = 20_000_000;
+/// After a request for 32 handles, a tenth of this is 4,000 short of one for four.
+const SHORT_WEI: u128 = 10_800_000;
 
 /// What is sent to the ledger when so many hours have passed.
 fn submitted_after(world: &mut World, hours: u64) -> Vec<RequestId> {
@@ -244,7 +263,7 @@ fn ask_under(world: &mut World, contract: u8, handles: usize) -> RequestId {
 #[test]
 fn gas_that_is_saved_up_for_a_wide_request_holds_up_none_whose_turn_comes_before_it() {
     for hangs_up in [false, true] {
-        let mut world = World::new();
+        let mut world = World::by_ledger();
         world.pool.on_funds(POOR_WEI / 2, 1);
         // The first leaves enough for a small request, but not for the second.
         let (first, wide) = (ask_under(&mut world, 10, 20), ask_under(&mut world, 11, 32));
@@ -262,8 +281,8 @@ fn a_stranger_who_looks_in_while_a_reader_asks_again_frees_none_of_its_savings()
     // One look has a later turn than the reader. The other has an earlier one, and costs just more than is there.
     // That one is owed its turn for a minute, since it might be an honest reader's.
     let is_served = [(14, 32, 0), (12, 3, 60_000)].map(|(contract, handles, owed_ms)| {
-        let mut world = World::new();
-        world.pool.on_funds(POOR_WEI / 2, 1);
+        let mut world = World::by_ledger();
+        world.pool.on_funds(SHORT_WEI, 1);
         ask_under(&mut world, 10, 32);
         let early = ask_under(&mut world, 12, 4);
         world.pool.close(early);
@@ -271,18 +290,18 @@ fn a_stranger_who_looks_in_while_a_reader_asks_again_frees_none_of_its_savings()
         let honest = ask_under(&mut world, 11, 4);
         // Only the first of these has its turn before the reader.
         let [_, late] = [(); 2].map(|()| ask_under(&mut world, 13, 1));
-        // That makes 147,500 wei of the reader's 171,600.
-        world.pool.on_funds(POOR_WEI / 2 + 900_000, 1);
+        // That makes 187,500 wei of the reader's 211,600.
+        world.pool.on_funds(SHORT_WEI + 1_300_000, 1);
         assert_eq!(world.submitted().len(), 2);
 
         [honest, late].into_iter().for_each(|id| world.pool.close(id));
         let look = ask_under(&mut world, contract, handles);
         world.pool.close(look);
-        world.pool.on_funds(POOR_WEI / 2 + 940_000, 1);
+        world.pool.on_funds(SHORT_WEI + 1_340_000, 1);
         ask_under(&mut world, 13, 1);
 
         let honest = ask_under(&mut world, 11, 4);
-        world.pool.on_funds(POOR_WEI / 2 + 1_200_000, 1);
+        world.pool.on_funds(SHORT_WEI + 1_600_000, 1);
         world.pass(owed_ms);
         world.submitted() == [honest]
     });
@@ -292,7 +311,7 @@ fn a_stranger_who_looks_in_while_a_reader_asks_again_frees_none_of_its_savings()
 #[test]
 fn a_stranger_who_stands_first_and_spends_between_a_readers_calls_does_not_starve_it() {
     const HOUR_MS: u64 = 3_600_000;
-    let mut world = World::new();
+    let mut world = World::by_ledger();
     ask_under(&mut world, 10, 2);
     // What comes back in an hour pays for exactly one of the stranger's requests. The price leaves nothing to round.
     let price_wei = u128::from(HOUR_MS);
@@ -306,7 +325,7 @@ fn a_stranger_who_stands_first_and_spends_between_a_readers_calls_does_not_starv
 
     // One reader's request costs more than comes back during a call, and the other's less.
     let is_served = [8, 1].map(|handles| {
-        let mut world = World::new();
+        let mut world = World::by_ledger();
         world.pool.on_funds(balance_wei, price_wei);
         (0..24).for_each(|_| _ = ask_under(&mut world, 10, 2));
         assert_eq!(world.submitted().len(), 24);
@@ -337,14 +356,14 @@ fn skip(world: &mut World, ms: u64) {
 #[test]
 fn a_turn_that_comes_while_its_reader_is_away_is_kept_for_a_minute_and_for_no_wider_request() {
     for (away_ms, handles, is_owed) in [(50_000, 4, true), (50_000, 5, false), (60_000, 4, false)] {
-        let mut world = World::new();
-        world.pool.on_funds(POOR_WEI / 2, 1);
+        let mut world = World::by_ledger();
+        world.pool.on_funds(SHORT_WEI, 1);
         ask_under(&mut world, 10, 32);
         let (first, next) = (ask_under(&mut world, 11, 4), ask_under(&mut world, 12, 4));
         assert_eq!(world.submitted().len(), 1);
 
         world.pool.close(first);
-        world.pool.on_funds(POOR_WEI / 2 + 500_000, 1);
+        world.pool.on_funds(SHORT_WEI + 500_000, 1);
         assert_eq!(world.submitted(), [] as [RequestId; 0]);
         skip(&mut world, away_ms);
         let again = ask_under(&mut world, 11, handles);
@@ -355,20 +374,20 @@ fn a_turn_that_comes_while_its_reader_is_away_is_kept_for_a_minute_and_for_no_wi
 
 #[test]
 fn a_turn_that_is_owed_outlasts_a_rise_in_the_price_and_holds_nobody_up_if_it_can_never_be_paid() {
-    for (price_wei, is_payable) in [(2, true), (8, false)] {
-        let mut world = World::new();
-        world.pool.on_funds(POOR_WEI / 2, 1);
+    for (price_wei, is_payable) in [(2, true), (7, false)] {
+        let mut world = World::by_ledger();
+        world.pool.on_funds(SHORT_WEI, 1);
         ask_under(&mut world, 10, 32);
         let first = ask_under(&mut world, 11, 4);
         world.pool.close(first);
-        world.pool.on_funds(POOR_WEI / 2 + 500_000, 1);
+        world.pool.on_funds(SHORT_WEI + 500_000, 1);
         assert_eq!(world.submitted().len(), 1);
 
-        world.pool.on_funds(POOR_WEI / 2 + 500_000, price_wei);
+        world.pool.on_funds(SHORT_WEI + 500_000, price_wei);
         let (again, small) = (ask_under(&mut world, 11, 4), ask_under(&mut world, 12, 1));
         let first_paid = (0..24).find_map(|_| {
             skip(&mut world, 3_600_000);
-            world.pool.on_funds(POOR_WEI / 2 + 500_000, price_wei);
+            world.pool.on_funds(SHORT_WEI + 500_000, price_wei);
             world.submitted().first().copied()
         });
         assert_eq!(first_paid, Some(if is_payable { again } else { small }));
@@ -381,7 +400,7 @@ fn however_a_stranger_comes_and_goes_a_reader_waits_one_round_and_the_tenth_is_k
     const CONTRACTS: u8 = 3;
     const CALL_MS: u64 = 3 * 3_600_000;
     // With its batch, and for the most handles that anyone asks for here.
-    const WIDEST_GAS: u64 = 256_400;
+    const WIDEST_GAS: u64 = 296_400;
     const PART_WEI: u64 = POOR_WEI as u64 / 10;
     // Each contract has two flows. Either may be owed a turn, have an old place, and then cost what the reader does.
     const FLOW_GAS: u64 = 4 * WIDEST_GAS;
@@ -396,7 +415,7 @@ fn however_a_stranger_comes_and_goes_a_reader_waits_one_round_and_the_tenth_is_k
     let longest_ms = CALL_MS * (2 + (2 * u64::from(CONTRACTS) * FLOW_GAS + WIDEST_GAS) / refill_wei(CALL_MS));
 
     for seed in 0..20 {
-        let (mut world, mut random) = (World::new(), StdRng::seed_from_u64(seed));
+        let (mut world, mut random) = (World::by_ledger(), StdRng::seed_from_u64(seed));
         world.pool.on_funds(POOR_WEI, 1);
         let handles = random.gen_range(1..=8);
         let (mut flows, mut open, mut passed) = (HashMap::new(), Vec::new(), HashMap::<_, u64>::new());

@@ -1,4 +1,4 @@
-//! The gateway's pool against scripted callers, key nodes and ledger, on a virtual clock.
+//! The gateway's pool against scripted callers, operators, key nodes and ledger, on a virtual clock.
 
 mod admission;
 mod colleagues;
@@ -6,12 +6,12 @@ mod direct;
 mod funds;
 mod hedging;
 mod ledger;
+mod operators;
 mod payslips;
 mod replays;
 mod restarts;
 mod serving;
 mod shares;
-mod stalls;
-mod statements;
 mod values;
+mod votes;
 mod world;

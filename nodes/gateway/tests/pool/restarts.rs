@@ -3,14 +3,13 @@
 use veilpay_gateway::Settings;
 use veilpay_gateway::pool::POLL_MS;
 use veilpay_protocol::Class;
-use veilpay_protocol::stream::Want;
 
 use crate::world::{FIRM, World, handle, permanent};
 
 #[test]
 fn a_payslip_from_long_before_the_start_gets_its_class_whether_it_comes_before_its_block_is_recalled_or_after()
  {
-    let (mut before, mut world) = (World::new(), World::new());
+    let (mut before, mut world) = (World::new(), World::new().busy());
     let [(first, early), (second, late)] = [1, 2].map(|net| before.pay(handle(net)));
     world.commit_empty(500);
     world.finalize(494);
@@ -23,8 +22,6 @@ fn a_payslip_from_long_before_the_start_gets_its_class_whether_it_comes_before_i
     let late = world.call(&late);
     world.pass(POLL_MS);
     assert_eq!([early, late].map(|id| world.class_of(id)), [Some(Class::Awaited); 2]);
-    // A key node that has restarted too finds the mark in the block that is named.
-    assert!(world.held[0].iter().all(|held| matches!(held.want, Want::Direct { block: 1 | 2, .. })));
 }
 
 #[test]

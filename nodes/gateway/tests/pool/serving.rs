@@ -1,155 +1,232 @@
-//! What key nodes are told, and what callers hear of their answers.
+//! What key nodes are asked, and what callers hear of their answers.
 
-use veilpay_gateway::pool::Cursor;
-use veilpay_gateway::pool::Lane;
+use bytes::Bytes;
+use veilpay_gateway::pool::{POLL_MS, ReadKey};
+use veilpay_protocol::Class;
 use veilpay_protocol::gateway::Stage;
-use veilpay_protocol::stream::{Refused, Shares};
+use veilpay_protocol::shares::{Acceptance, Refused};
 
-use crate::world::{FIRM, World, answer_of, handle, permanent, revocable};
+use crate::world::{Asking, FINDING_MS, FIRM, World, handle, permanent, reader, revocable};
 
-#[test]
-fn a_key_node_is_told_of_a_request_once_however_long_it_waits_and_however_many_callers_come() {
-    let mut world = World::new();
-    let (call, parked) = world.open(permanent(FIRM));
-    for number in 1..=300 {
-        world.call(&call);
-        world.commit_empty(1);
-        world.finalize(number);
-        world.pass(1000);
-    }
-    assert_eq!((world.told, world.screenings.len()), (13, 0));
-    world.answer(0..13);
-    assert!(world.is_served(parked));
+/// An old value that has just gone to key nodes, and which those are.
+fn old_value(world: &mut World) -> (ReadKey, Vec<usize>) {
+    let (_, id) = world.open(permanent(FIRM));
+    world.pass(POLL_MS);
+    (id, world.asked_for(id))
+}
+
+fn final_payslip(world: &mut World, net: u8) -> ReadKey {
+    let (block, call) = world.pay(handle(net));
+    let id = world.call(&call);
+    world.pass(FINDING_MS);
+    world.finalize(block.number);
+    world.pass(POLL_MS);
+    id
 }
 
 #[test]
-fn hanging_up_cancels_just_what_is_still_owed() {
+fn a_read_goes_to_exactly_nine_key_nodes_once_however_many_callers_come_and_ends_with_the_ninth_answer() {
     let mut world = World::new();
-    world.connect(12, 0);
-    let (_, id) = world.open(permanent(FIRM));
-    world.answer(0..9);
-    world.pool.close(id);
-    world.give_credit(12, Lane::Narrow, 1_000);
-    world.pass(10);
-    assert!(world.held.iter().all(Vec::is_empty) && world.told == 12 + 3);
-}
-
-#[test]
-fn key_nodes_that_are_down_or_holding_back_are_told_apart_from_computation() {
-    let mut world = World::new();
-    let (_, id) = world.open(permanent(FIRM));
-    (0..4).for_each(|key_node| world.disconnect(key_node));
-    assert_eq!(world.stage(id), Stage::Computing);
-    world.disconnect(4);
-    assert_eq!(world.stage(id), Stage::TooFewKeyNodes);
-
-    (0..5).for_each(|key_node| world.connect(key_node, u64::MAX));
-    world.answer(5..13);
-    assert_eq!(world.stage(id), Stage::TooFewKeyNodes);
-}
-
-#[test]
-fn a_caller_gets_the_ninth_answer_at_once_and_then_each_further_one_and_only_that() {
-    let mut world = World::new();
-    let (_, id) = world.open(permanent(FIRM));
-    world.answer(0..8);
-    assert!(world.heard[&id].key_nodes.is_empty());
-    world.answer([8]);
+    let (call, id) = world.open(permanent(FIRM));
+    (0..10).for_each(|_| _ = world.call(&call));
+    world.pass(POLL_MS);
+    let asked = world.asked_for(id);
+    world.answer(asked[..8].to_vec());
+    assert!(asked.len() == 9 && !world.is_served(id));
+    world.answer([asked[8]]);
     assert!(world.is_served(id));
-    world.answer([11]);
-    assert_eq!(world.heard[&id].key_nodes, Vec::from_iter((0..9).chain([11])));
-}
-
-#[test]
-fn a_reader_who_comes_back_finds_the_answers_and_a_repaired_key_node_answers_again() {
-    let mut world = World::new();
-    let (_, id) = world.open(permanent(FIRM));
-    world.answer(0..9);
     world.pass(60_000);
-    assert_eq!(world.pool.next_update(id, &mut Cursor::default()).unwrap().answers[0].shares.len(), 9);
-
-    world.connect(0, u64::MAX);
-    assert_eq!(world.answer(0..9), 1);
-    assert_eq!(world.heard[&id].key_nodes, Vec::from_iter((0..9).chain([0])));
+    assert_eq!((world.asks.len(), world.pool.progress(id).unwrap().shares.len()), (9, 9));
 }
 
 #[test]
-fn a_key_node_cannot_make_the_gateway_hold_an_oversized_answer_or_one_that_it_does_not_owe() {
+fn waiting_for_operators_or_for_key_nodes_causes_no_traffic() {
     let mut world = World::new();
-    let (_, id) = world.open(permanent(FIRM));
-    world.conclude([0], &Ok(answer_of(1, 1 << 20)));
-    world.conclude([1], &Ok(answer_of(2, 100)));
-    for (key_node, lane) in [(2, Lane::Narrow), (2, Lane::Narrow), (3, Lane::Awaited)] {
-        let push = Shares { answers: vec![(id, answer_of(1, 100))], ..Shares::default() };
-        world.pool.on_push(key_node, lane, push, world.now_ms);
-        world.pass(20_000);
-    }
-    assert_eq!(world.heard[&id].key_nodes, [2]);
+    world.operators.uncomputed.insert(handle(20));
+    world.set_up(0..5, false);
+    let (uncomputed, (old, _)) = (final_payslip(&mut world, 20), old_value(&mut world));
+    let before = (world.operators.told, world.operators.called.len());
+    world.pass(300_000);
+    assert_eq!(
+        (world.operators.told, world.operators.called.len(), world.asks.len()),
+        (before.0, before.1, 0)
+    );
+    assert_eq!([uncomputed, old].map(|id| world.stage(id)), [Stage::TooFewKeyNodes; 2]);
+    world.set_up([4], true);
+    world.serve();
+    assert_eq!([uncomputed, old].map(|id| world.stage(id)), [Stage::Computing, Stage::Ready]);
 }
 
 #[test]
-fn a_key_node_that_refuses_or_answers_wrongly_is_asked_again_after_ever_longer_pauses() {
-    for outcome in [Err(Refused::Shed), Err(Refused::NotAllowed), Ok(answer_of(0, 100))] {
+fn a_reader_who_has_found_a_liar_gets_the_other_four_and_what_there_is_of_them_if_some_are_down() {
+    for down in [0, 1] {
         let mut world = World::new();
-        world.open(permanent(FIRM));
-        let asks: Vec<_> =
-            (0..5_000).filter_map(|_| (world.conclude([0], &outcome) > 0).then_some(world.now_ms)).collect();
-        let pauses: Vec<_> = asks.windows(2).map(|pair| (pair[1] - pair[0] + 125) / 250).collect();
+        world.set_up(13 - down..13, false);
+        let call = Asking { skip: (0..9).collect(), ..world.request() };
+        let id = world.call(&call);
+        world.screen(permanent(FIRM));
+        world.serve();
+        world.pass(250);
+        assert_eq!(world.heard[&id].key_nodes, Vec::from_iter(9..13 - down as u8));
+        assert_eq!(world.stage(id), if down == 0 { Stage::Ready } else { Stage::TooFewKeyNodes });
+        world.set_up([12], true);
+        world.serve();
+        assert_eq!((world.stage(id), world.asks.len()), (Stage::Ready, 4));
+    }
+}
+
+#[test]
+fn four_key_nodes_that_withhold_cost_one_read_less_than_a_head_start_and_the_next_nothing() {
+    let mut world = World::new();
+    let (id, asked) = old_value(&mut world);
+    let honest = Vec::from_iter((0..13).filter(|at| !asked[..4].contains(at)));
+    world.answer(honest.clone());
+    world.pass(160);
+    world.answer(honest.clone());
+    assert!(world.is_served(id));
+    for pause_ms in [0, 60_000] {
+        world.pass(pause_ms);
+        let (_, mut asked) = old_value(&mut world);
+        asked.sort_unstable();
+        assert_eq!(asked, honest);
+        world.answer(honest.clone());
+    }
+}
+
+#[test]
+fn a_straggler_is_replaced_by_one_key_node_and_its_late_answer_still_counts() {
+    let mut world = World::new();
+    let (id, asked) = old_value(&mut world);
+    world.answer(asked[1..].to_vec());
+    world.pass(160);
+    assert_eq!(world.asked_for(id).len(), 10);
+    world.answer([asked[0]]);
+    assert!(world.is_served(id));
+}
+
+#[test]
+fn key_nodes_that_are_all_slow_are_not_asked_in_each_others_place() {
+    let mut world = World::new();
+    for _ in 0..10 {
+        (0..200).for_each(|_| drop(world.open(permanent(FIRM))));
+    }
+    let (id, _) = old_value(&mut world);
+    world.serve();
+    assert!(world.is_served(id) && world.asks.len() < 2_001 * 9 + 200, "{} asks", world.asks.len());
+}
+
+#[test]
+fn one_that_dies_or_refuses_or_sends_too_much_is_replaced_at_once_and_spared_for_two_seconds() {
+    for outcome in [None, Some(Err(Refused::Unavailable)), Some(Ok(Bytes::from(vec![0; 1 << 20])))] {
+        let mut world = World::new();
+        let (id, asked) = old_value(&mut world);
+        world.is_up[asked[0]] = outcome.is_some();
+        world.conclude([asked[0]], &outcome.unwrap_or(Ok(Bytes::new())));
+        world.is_up[asked[0]] = true;
+        world.answer(0..13);
+        assert!(world.is_served(id) && !world.heard[&id].key_nodes.contains(&(asked[0] as u8)));
+        let mut given_after = |pause_ms| {
+            world.pass(pause_ms);
+            let is_given = |_| {
+                let is_given = old_value(&mut world).1.contains(&asked[0]);
+                world.answer(0..13);
+                usize::from(is_given)
+            };
+            (0..13).map(is_given).sum::<usize>()
+        };
+        assert_eq!(given_after(300), 0);
+        assert!(given_after(2_000) > 0);
+    }
+}
+
+#[test]
+fn a_needed_key_node_that_refuses_is_asked_again_after_ever_longer_pauses() {
+    for refusing in [1, 9] {
+        let mut world = World::new();
+        world.set_up(9..13, false);
+        final_payslip(&mut world, 1);
+        world.answer(refusing..9);
+        world.pass(1_000);
+        let refuse = |_| (world.conclude(0..refusing, &Err(Refused::NotAllowed)) > 0).then_some(world.now_ms);
+        let asks: Vec<_> = (0..5_000).filter_map(refuse).collect();
+        let pauses: Vec<_> = asks.windows(2).map(|pair| (pair[1] - pair[0] + 100) / 250).collect();
         assert_eq!(pauses, [1, 2, 4, 8, 16, 32, 64, 64, 64, 64, 64]);
     }
 }
 
 #[test]
-fn key_nodes_that_all_go_on_denying_what_the_ledger_allows_are_asked_again_after_ever_longer_pauses() {
+fn a_key_node_that_is_behind_is_given_only_old_values_until_it_has_caught_up() {
     let mut world = World::new();
-    let (_, call) = world.pay(handle(1));
-    world.call(&call);
-    let deny = |_| (world.conclude(0..13, &Err(Refused::NotAllowed)) > 0).then_some(world.now_ms);
-    let asks: Vec<_> = (0..5_000).filter_map(deny).collect();
-    let pauses: Vec<_> = asks.windows(2).map(|pair| (pair[1] - pair[0] + 125) / 250).collect();
-    assert_eq!(pauses, [1, 2, 4, 8, 16, 32, 64, 64, 64, 64, 64]);
+    world.set_up(9..13, false);
+    world.blocks_behind[0] = 1;
+    let payslip = final_payslip(&mut world, 20);
+    world.conclude([0], &Err(Refused::NotFinal));
+    let (old, _) = old_value(&mut world);
+    world.pass(5_000);
+    world.serve();
+    assert!(world.is_served(old) && world.asked_for(payslip).len() == 9);
+    world.blocks_behind[0] = 0;
+    world.pass(200);
+    world.serve();
+    assert!(world.is_served(payslip));
 }
 
 #[test]
-fn a_dead_key_node_is_sent_nothing_and_once_it_is_back_the_payslip_first_and_then_the_whole_backlog() {
+fn a_payslip_goes_without_its_votes_and_with_them_at_once_to_a_key_node_that_lacks_them() {
     let mut world = World::new();
-    world.disconnect(0);
-    for _ in 0..2000 {
-        let call = world.request();
-        world.call(&call);
-    }
+    world.set_up(9..13, false);
+    let id = final_payslip(&mut world, 20);
+    assert!(world.asks.iter().all(|it| it.3.values.evidence == Acceptance::Listed));
+    world.conclude([0], &Err(Refused::NotAccepted));
+    world.answer(0..9);
+    assert!(world.is_served(id));
+    final_payslip(&mut world, 21);
+    let has_votes = |evidence: &Acceptance| matches!(evidence, Acceptance::Votes(votes) if votes.len() == 14);
+    assert!(world.asks[9..].iter().all(|it| has_votes(&it.3.values.evidence) == (it.0 == 0)));
+}
+
+#[test]
+fn a_backlog_waits_here_and_a_payslip_does_not_wait_for_it() {
+    let mut world = World::new();
+    world.flood(2_000, permanent(FIRM));
+    let limbs = |key_node| world.asks.iter().filter(|it| it.0 == key_node).map(|it| it.3.cost()).sum::<u64>();
+    assert!((0..13).all(|key_node| limbs(key_node) <= (1 << 14) + 264), "a window is overdrawn");
+    let payslip = final_payslip(&mut world, 20);
+    assert_eq!((world.asked_for(payslip).len(), world.class_of(payslip)), (9, Some(Class::Awaited)));
+}
+
+#[test]
+fn key_nodes_that_say_that_they_are_busy_are_given_less_and_more_again_afterwards() {
+    let mut world = World::new().busy();
+    let calls: Vec<_> = (0..30_000).map(|_| world.request_of(&reader(), &[handle(1)])).collect();
+    calls.iter().for_each(|call| _ = world.call(call));
     world.screen(permanent(FIRM));
-    let (_, payslip) = world.pay(handle(2));
-    let payslip = world.call(&payslip);
-    world.pass(1000);
-    assert!(world.asked_of(0).is_empty());
-
-    world.connect(0, 1);
-    world.pass(10);
-    assert!(world.asked_of(0).contains(&payslip) && world.asked_of(0).len() == 2);
-    world.give_credit(0, Lane::Narrow, u64::MAX);
-    assert_eq!(world.answer([0]), 2001);
+    world.set_up(0..9, true);
+    let mut given = |busy_ms| {
+        world.busy_ms = busy_ms;
+        (0..4).map(|_| (world.pass(busy_ms), world.answer(0..9) / 9).1).last().unwrap()
+    };
+    let [usual, less, again] = [20, 800, 0].map(&mut given);
+    assert!(less * 20 < usual && again > less, "{usual}, {less}, {again}");
 }
 
 #[test]
-fn a_caller_hears_of_each_stage_within_a_quarter_of_a_second_however_often_a_key_node_has_refused() {
-    let stages = [Stage::Queued, Stage::NotFinal, Stage::Computing, Stage::Ready];
-    for refusals in [0, 100] {
-        let mut world = World::new();
-        let (call, id) = world.open(revocable(FIRM));
-        world.pass(250);
-        assert_eq!(world.heard[&id].stages, stages[..1]);
-        world.commit(vec![world.requested(&call)]);
-        world.pass(250);
-        assert_eq!(world.heard[&id].stages, stages[..2]);
-        for _ in 0..refusals {
-            world.conclude([0], &Err(Refused::Shed));
-            world.pass(1000);
-        }
-        world.finalize(1);
-        world.pass(250);
-        assert_eq!(world.heard[&id].stages, stages[..3]);
-        world.answer(0..13);
-        assert_eq!(world.heard[&id].stages, stages);
-    }
+fn a_caller_hears_of_each_stage_within_a_quarter_of_a_second() {
+    let stages = [Stage::Queued, Stage::NotFinal, Stage::Computing, Stage::TooFewKeyNodes, Stage::Ready];
+    let mut world = World::new();
+    world.operators.uncomputed.insert(handle(1));
+    let (call, id) = world.open(revocable(FIRM));
+    world.pass(250);
+    assert_eq!(world.heard[&id].stages, stages[..1]);
+    world.commit(vec![world.requested(&call)]);
+    world.pass(250);
+    assert_eq!(world.heard[&id].stages, stages[..2]);
+    world.finalize(1);
+    world.pass(250);
+    assert_eq!(world.heard[&id].stages, stages[..3]);
+    world.operators.uncomputed.clear();
+    world.pass(FINDING_MS + 250);
+    assert_eq!(world.heard[&id].stages, stages[..4]);
+    world.answer(0..13);
+    assert_eq!(world.heard[&id].stages, stages);
 }

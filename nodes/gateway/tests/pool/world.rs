@@ -1,26 +1,33 @@
 //! A pool for 9 of 13 key nodes, with the test as its callers, ledger, key nodes and clock.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use alloy_primitives::{Address, B256, U256};
+use bytes::Bytes;
 use veilpay_gateway::pool::{
-    Action, Batch, Call, Cursor, Fetch, Lane, POLL_MS, Screening, Verdict, Verdicts,
+    Action, Batch, Call, Cursor, POLL_MS, ReadKey, Screening, SharesCall, Verdict, Verdicts,
 };
 use veilpay_gateway::{RequestPool, Settings};
-use veilpay_protocol::gateway::{DecryptCall, Problem, ProblemKind, Stage};
-use veilpay_protocol::stream::{MAX_MESSAGE_BYTES, Refused, Shares, Want};
-use veilpay_protocol::wire::{self, Answer};
+use veilpay_protocol::gateway::{Problem, ProblemKind, Stage};
+use veilpay_protocol::permit::{Permit, SignedPermit};
+use veilpay_protocol::shares::{Accusation, Refused, ShareAsk, Shares, Warrant};
 use veilpay_protocol::{
     Block, BlockId, ChainUpdate, Class, Committee, Event, GatewayInfo, Grantor, Handle, Identity,
-    KeyNodeInfo, Network, PermanentGrant, Program, Request, RequestId, Requested, Signature, SignedRequest,
+    KeyNodeInfo, Network, OperatorInfo, PermanentGrant, Program, Request, RequestId, Requested, Signature,
+    SignedRequest, Via,
 };
+use veilpay_reads::Question;
+
+use crate::operators::{Conduct, Operators, identity};
 
 pub const FIRM: Grantor = Grantor { account: Address::repeat_byte(1), has_quota: true };
 pub const OTHER_FIRM: Grantor = Grantor { account: Address::repeat_byte(2), has_quota: true };
 pub const NO_QUOTA: Grantor = Grantor { account: Address::repeat_byte(3), has_quota: false };
-/// The memory that a request for 32 handles is charged.
+/// The memory that a read of 32 handles is charged.
 pub const WIDE_LIMBS: u64 = 32 + 32 * 8;
+/// Enough for a read to get its values from prompt operators, even if they have no checkpoint.
+pub const FINDING_MS: u64 = 120;
 
 pub fn permanent(grantor: Grantor) -> Verdict {
     Verdict { is_permanent: true, ..revocable(grantor) }
@@ -41,31 +48,31 @@ pub fn handle(byte: u8) -> Handle {
     Handle(word)
 }
 
-pub fn answer_of(handles: usize, sealed_bytes: usize) -> Answer {
-    let (ciphertexts, sealed) = (vec![vec![0; 64].into(); handles], vec![0; sealed_bytes].into());
-    Answer {
-        omitted: Vec::new(),
-        path: Default::default(),
-        epoch: 0,
-        block: 0,
-        ciphertexts,
-        sealed,
-        signature: Signature(Default::default()),
-    }
+pub fn numbered(number: usize) -> Handle {
+    let mut handle = handle(1);
+    handle.0[..8].copy_from_slice(&number.to_be_bytes());
+    handle
 }
 
 pub fn reader() -> Identity {
     Identity::generate(&mut rand::thread_rng())
 }
 
-/// A want that a key node holds.
-pub struct Held {
-    pub id: RequestId,
-    pub lane: Lane,
-    pub want: Want,
+/// A call for one read. Unless it is `via` the ledger, the request stands for a permit and a direct read.
+#[derive(Clone, Debug)]
+pub struct Asking {
+    pub request: Request,
+    pub hedge: u8,
+    pub skip: Vec<u8>,
 }
 
-/// What a request's caller has been told.
+impl From<Request> for Asking {
+    fn from(request: Request) -> Self {
+        Self { request, hedge: 0, skip: Vec::new() }
+    }
+}
+
+/// What a read's caller has been told.
 #[derive(Default)]
 pub struct Heard {
     pub key_nodes: Vec<u8>,
@@ -77,19 +84,29 @@ pub struct Heard {
 pub struct World {
     pub pool: RequestPool,
     pub network: Network,
-    /// The address from which calls come.
+    /// The address from which calls come, and the way that they take.
     pub caller: std::net::IpAddr,
+    pub via: Via,
     pub now_ms: u64,
     /// What the pool has asked for, and the test has not answered yet.
     pub screenings: Vec<Screening>,
     pub batches: Vec<Batch>,
-    pub fetches: Vec<Fetch>,
-    pub held: [Vec<Held>; 13],
-    /// All wants and cancellations so far.
-    pub told: usize,
-    pub heard: HashMap<RequestId, Heard>,
+    pub calls: [Vec<SharesCall>; 13],
+    pub operators: Operators,
+    pub votes_every_ms: u64,
+    /// Those that are not fail every call at once.
+    pub is_up: [bool; 13],
+    /// What key nodes say of themselves.
+    pub busy_ms: u64,
+    pub blocks_behind: [u64; 13],
+    /// Every ask so far, in order, with its key node and class.
+    pub asks: Vec<(usize, Class, ReadKey, Arc<ShareAsk>)>,
+    pub accusations: [Vec<Accusation>; 13],
+    pub heard: HashMap<ReadKey, Heard>,
+    keys: HashMap<B256, ReadKey>,
     requests: u64,
     head: u64,
+    finalized: u64,
 }
 
 impl World {
@@ -97,69 +114,77 @@ impl World {
         Self::with(Settings::default())
     }
 
-    /// Every stream is open, and has endless credit.
+    /// Every peer is up, and handles 0 to 9 have a checkpoint.
     pub fn with(settings: Settings) -> Self {
-        Self::with_operators(settings, 0)
-    }
-
-    /// With none, no value is fetched.
-    pub fn with_operators(settings: Settings, operators: usize) -> Self {
         let key_node = KeyNodeInfo { address: Address::ZERO, sealing_key: B256::ZERO, url: String::new() };
+        let operator = |at| OperatorInfo { address: identity(at).address(), url: String::new() };
         let network = Network {
             chain_id: 1,
             key_nodes: Committee::new(9, vec![key_node; 13]),
-            operators: Committee::new(
-                operators,
-                vec![
-                    veilpay_protocol::OperatorInfo { address: Address::ZERO, url: String::new() };
-                    operators
-                ],
-            ),
+            operators: Committee::new(14, (0..20).map(operator).collect()),
             gateways: vec![GatewayInfo { address: Address::ZERO, url: String::new() }; 3],
             ..Network::default()
         };
-        let (screenings, batches, held, heard) = Default::default();
-        let pool = RequestPool::new(&network, settings);
+        let (screenings, batches, calls, operators, asks, accusations, heard, keys) = Default::default();
         let mut world = Self {
-            caller: [127, 0, 0, 1].into(),
-            pool,
+            pool: RequestPool::new(&network, settings),
             network,
+            caller: [127, 0, 0, 1].into(),
+            via: Via::Any,
             now_ms: 0,
             screenings,
             batches,
-            fetches: Vec::new(),
-            held,
-            told: 0,
+            calls,
+            operators,
+            votes_every_ms: 1,
+            is_up: [true; 13],
+            busy_ms: 0,
+            blocks_behind: [0; 13],
+            asks,
+            accusations,
             heard,
+            keys,
             requests: 0,
             head: 0,
+            finalized: 0,
         };
-        (0..13).for_each(|key_node| world.connect(key_node, u64::MAX));
+        (0..20).for_each(|operator| world.restart_operator(operator, Conduct::Honest));
+        world.checkpoint(&Vec::from_iter((0..10).map(handle)));
+        world.pool.poll(0);
+        world.collect();
         world
     }
 
-    /// Key nodes give no credit until the test does.
-    pub fn busy() -> Self {
-        let mut world = Self::new();
-        (0..13).for_each(|key_node| world.connect(key_node, 0));
-        world
+    /// Its calls go by the ledger.
+    pub fn by_ledger() -> Self {
+        Self { via: Via::Ledger, ..Self::new() }
     }
 
-    pub fn disconnect(&mut self, key_node: usize) {
-        self.held[key_node].clear();
-        Lane::ALL.into_iter().for_each(|lane| self.pool.on_stream(key_node, lane, false));
+    /// No key node takes anything until the test [lets](Self::drain) them.
+    pub fn busy(mut self) -> Self {
+        self.set_up(0..13, false);
+        self
     }
 
-    pub fn connect(&mut self, key_node: usize, credit: u64) {
-        self.disconnect(key_node);
-        for lane in Lane::ALL {
-            self.pool.on_stream(key_node, lane, true);
-            self.give_credit(key_node, lane, credit);
+    /// It passes as much time as the gateway may need to notice.
+    pub fn set_up(&mut self, key_nodes: impl IntoIterator<Item = usize>, is_up: bool) {
+        for key_node in key_nodes {
+            self.is_up[key_node] = is_up;
+            for call in std::mem::take(&mut self.calls[key_node]) {
+                self.pool.on_shares(call, None, self.now_ms);
+            }
         }
+        self.now_ms += if is_up { 200 } else { 1_000 };
+        self.pass(2 * POLL_MS);
     }
 
-    pub fn give_credit(&mut self, key_node: usize, lane: Lane, credit: u64) {
-        self.pool.on_push(key_node, lane, Shares { credit, ..Shares::default() }, self.now_ms);
+    /// Nine key nodes come up, and answer until nothing is left. Gives the reads of this class in the order of their turns.
+    pub fn drain(&mut self, class: Class) -> Vec<ReadKey> {
+        let before = self.asks.len();
+        self.pass(FINDING_MS);
+        self.set_up(0..9, true);
+        while self.answer(0..9) > 0 {}
+        self.asks[before..].iter().filter(|it| (it.0, it.1) == (0, class)).map(|it| it.2).collect()
     }
 
     pub fn sign(
@@ -167,45 +192,57 @@ impl World {
         reader: &Identity,
         handles: &[Handle],
         change: impl Fn(Request) -> Request,
-    ) -> DecryptCall {
+    ) -> Asking {
         self.requests += 1;
         let request =
             Request::new(reader.address(), handles.to_vec(), U256::from(self.requests).into(), 1000);
-        change(request).sign(&self.network, reader).into()
+        change(Request { via: self.via, ..request }).into()
     }
 
-    pub fn request_of(&mut self, reader: &Identity, handles: &[Handle]) -> DecryptCall {
+    pub fn request_of(&mut self, reader: &Identity, handles: &[Handle]) -> Asking {
         self.sign(reader, handles, |request| request)
     }
 
-    pub fn request(&mut self) -> DecryptCall {
+    pub fn request(&mut self) -> Asking {
         self.request_of(&reader(), &[handle(1)])
     }
 
-    /// As the shell does it, but that a right signature is taken on trust.
-    pub fn call(&mut self, call: &DecryptCall) -> RequestId {
-        let call = Call::new(&self.network, call.clone()).unwrap();
-        let (id, problem) = (call.id, self.pool.precheck(&call, self.now_ms).err());
-        if problem.is_none() {
-            self.pool.open(call, self.caller, self.now_ms);
-        }
-        self.heard.insert(id, Heard { problem, ..Heard::default() });
+    /// As the shell does it, but that signatures are taken on trust.
+    pub fn call(&mut self, Asking { request, hedge, skip }: &Asking) -> ReadKey {
+        let (network, signature, zero) = (&self.network, Signature::default(), Default::default());
+        let call = if request.via == Via::Ledger {
+            Call::on_ledger(
+                network,
+                SignedRequest { request: request.clone(), signature: signature.into() },
+                skip,
+                *hedge,
+            )
+        } else {
+            let (account, session_key, expires_at) = (request.reader, request.public_key, request.expiry + 1);
+            let permit = Permit { account, session_key, app: Address::ZERO, expires_at, gateways: zero };
+            Call::direct(network, SignedPermit { permit, signature }, request.read(), skip, *hedge)
+        };
+        let call = call.unwrap();
+        let key = call.key;
+        self.keys.insert(request.public_key, key);
+        self.heard.insert(key, Heard::default());
+        self.pool.open(call, self.caller, self.now_ms);
         self.collect();
-        id
+        key
     }
 
-    /// A new request, screened.
-    pub fn open(&mut self, verdict: Verdict) -> (DecryptCall, RequestId) {
-        let call = self.request();
+    /// A new read, screened. It takes the way that the verdict leaves it.
+    pub fn open(&mut self, verdict: Verdict) -> (Asking, ReadKey) {
+        let call = self.call_for(&verdict, &[handle(1)]);
         let id = self.call(&call);
         self.screen(verdict);
         (call, id)
     }
 
-    /// Requests for 32 handles, each from an account of its own.
-    pub fn flood(&mut self, count: usize, verdict: Verdict) -> Vec<RequestId> {
+    /// The same for reads of 32 handles, each from an account of its own.
+    pub fn flood(&mut self, count: usize, verdict: Verdict) -> Vec<ReadKey> {
         let open = |_| {
-            let call = self.request_of(&reader(), &[handle(9); 32]);
+            let call = self.call_for(&verdict, &[handle(9); 32]);
             let id = self.call(&call);
             if self.requests.is_multiple_of(10) {
                 self.screen(verdict.clone());
@@ -222,13 +259,19 @@ impl World {
         self.screen_by(|_| verdict.clone())
     }
 
-    pub fn screen_by(&mut self, judge: impl Fn(&SignedRequest) -> Verdict) -> usize {
+    pub fn screen_by(&mut self, judge: impl Fn(&Question) -> Verdict) -> usize {
         let mut screened = 0;
         self.pass(POLL_MS);
-        while let Some(screening) = self.screenings.pop() {
-            let verdicts: Vec<_> = screening.requests.iter().map(|(_, signed, _)| judge(signed)).collect();
-            screened += verdicts.len();
-            self.pool.on_screened(screening, Some(Verdicts { block: self.head, verdicts }), self.now_ms);
+        while let Some(mut screening) = self.screenings.pop() {
+            let judged: Vec<_> = screening.questions().map(|it| (it.read.clone(), judge(&it))).collect();
+            screened += judged.len();
+            let earlier =
+                Verdicts { block: self.finalized, verdicts: judged.iter().map(|it| it.1.clone()).collect() };
+            self.pool.on_screened_earlier(&mut screening, earlier, self.now_ms);
+            let again =
+                |question: Question| judged.iter().find(|it| it.0 == question.read).unwrap().1.clone();
+            let later = Verdicts { block: self.head, verdicts: screening.questions().map(again).collect() };
+            self.pool.on_screened(screening, Some(later), self.now_ms);
             self.pass(POLL_MS);
         }
         screened
@@ -239,22 +282,9 @@ impl World {
             self.now_ms += POLL_MS;
             self.pool.poll(self.now_ms);
             self.collect();
-            for (lane, key_node) in Lane::ALL.into_iter().flat_map(|lane| (0..13).map(move |at| (lane, at))) {
-                while let Some(message) = self.pool.next_message(key_node, lane) {
-                    assert!(key_node > 0 || wire::encode(&message).len() <= MAX_MESSAGE_BYTES);
-                    self.told += message.cancel.len() + message.add.len();
-                    let cancelled: HashSet<_> = message.cancel.into_iter().collect();
-                    self.held[key_node].retain(|held| held.lane != lane || !cancelled.contains(&held.id));
-                    for want in message.add {
-                        let id = match &want {
-                            Want::Direct { signed, .. } => signed.request.id(&self.network),
-                            Want::OnLedger { id, .. } => *id,
-                            Want::Shared { handle, .. } => Request::public(vec![*handle]).id(&self.network),
-                        };
-                        self.held[key_node].push(Held { id, lane, want });
-                    }
-                }
-            }
+            self.serve_operators();
+            self.end_fetches();
+            self.collect();
         }
     }
 
@@ -288,102 +318,147 @@ impl World {
     }
 
     pub fn finalize(&mut self, number: u64) {
+        self.finalized = number;
         self.pool.on_chain(&ChainUpdate::Finalize(BlockId { number, hash: B256::ZERO }), self.now_ms);
+        self.collect();
     }
 
-    pub fn requested(&self, call: &DecryptCall) -> Event {
+    pub fn finalize_all(&mut self) {
+        self.finalize(self.head);
+    }
+
+    pub fn requested(&self, call: &Asking) -> Event {
         let Request { reader, public_key, handles, fold, .. } = call.request.clone();
         let (id, grantors) = (call.request.id(&self.network), vec![FIRM; handles.len()]);
         Event::Requested(Requested { id, reader, public_key, is_public: false, handles, grantors, fold })
     }
 
-    /// Commits a payment as Payroll makes it, and gives its worker's request for the net pay.
-    pub fn pay(&mut self, net: Handle) -> (Arc<Block>, DecryptCall) {
+    /// Commits a payment as Payroll makes it, and gives its worker's read of the net pay.
+    pub fn pay(&mut self, net: Handle) -> (Arc<Block>, Asking) {
         self.pay_to(&reader(), net)
     }
 
-    pub fn pay_to(&mut self, worker: &Identity, net: Handle) -> (Arc<Block>, DecryptCall) {
+    pub fn pay_to(&mut self, worker: &Identity, net: Handle) -> (Arc<Block>, Asking) {
         let list = vec![handle(0), net];
         let grant = PermanentGrant { reader: worker.address(), grantor: FIRM, handles: list.clone() };
         let program = Program { awaited: vec![net], ..Program::default() };
         let block = self.commit(vec![Event::Program(program), Event::GrantedForever(grant)]);
-        (block, self.sign(worker, &[net], |request| Request { grants: vec![list.clone()], ..request }))
+        (block, self.sign(worker, &[net], |it| Request { grants: vec![list.clone()], via: Via::Any, ..it }))
     }
 
-    /// What a key node holds, in the order in which it came.
-    pub fn asked_of(&self, key_node: usize) -> Vec<RequestId> {
-        self.held[key_node].iter().map(|held| held.id).collect()
+    /// Every key node that has been asked for a read, as often as it has.
+    pub fn asked_for(&self, key: ReadKey) -> Vec<usize> {
+        self.asks.iter().filter(|it| it.2 == key).map(|it| it.0).collect()
     }
 
-    /// The stream on which the first key node holds a request.
-    pub fn class_of(&self, id: RequestId) -> Option<Class> {
-        self.held[0].iter().find(|held| held.id == id).map(|held| held.lane.class())
+    /// The first ask for a read.
+    pub fn ask_of(&self, key: ReadKey) -> &ShareAsk {
+        &self.asks.iter().find(|it| it.2 == key).expect("no key node has been asked").3
     }
 
-    /// Has these key nodes answer all that they hold, as requests for one handle, and counts it.
+    pub fn class_of(&self, key: ReadKey) -> Option<Class> {
+        self.pool.progress(key)?.class
+    }
+
+    /// Has these key nodes answer all that they have been asked, and counts it.
     pub fn answer(&mut self, key_nodes: impl IntoIterator<Item = usize>) -> usize {
-        self.conclude(key_nodes, &Ok(answer_of(1, 100)))
+        self.conclude(key_nodes, &Ok(Bytes::from_static(&[0; 100])))
     }
 
     pub fn conclude(
         &mut self,
         key_nodes: impl IntoIterator<Item = usize>,
-        outcome: &Result<Answer, Refused>,
+        outcome: &Result<Bytes, Refused>,
     ) -> usize {
         let mut concluded = 0;
         self.pass(POLL_MS);
         for key_node in key_nodes {
-            for Held { id, lane, .. } in std::mem::take(&mut self.held[key_node]) {
-                let mut push = Shares::default();
-                match outcome.clone() {
-                    Ok(answer) => push.answers.push((id, answer)),
-                    Err(refused) => push.refused.push((id, refused)),
-                }
-                self.pool.on_push(key_node, lane, push, self.now_ms);
-                concluded += 1;
+            for call in std::mem::take(&mut self.calls[key_node]) {
+                concluded += call.call.asks.len();
+                let answers = vec![outcome.clone(); call.call.asks.len()];
+                self.reply(call, answers);
             }
         }
         self.pass(POLL_MS);
         concluded
     }
 
-    pub fn is_served(&self, id: RequestId) -> bool {
-        self.heard[&id].key_nodes.len() >= 9
+    /// Lets prompt operators and key nodes do all that they can.
+    pub fn serve(&mut self) {
+        self.pass(FINDING_MS);
+        while self.answer(0..13) > 0 {}
     }
 
-    pub fn refusal(&self, id: RequestId) -> Option<ProblemKind> {
-        Some(self.heard[&id].problem.as_ref()?.error)
+    pub fn is_served(&self, key: ReadKey) -> bool {
+        self.heard[&key].stages.last() == Some(&Stage::Ready) && self.heard[&key].key_nodes.len() >= 9
     }
 
-    pub fn limited(&self, ids: &[RequestId]) -> usize {
-        ids.iter().filter(|&&id| self.refusal(id) == Some(ProblemKind::RateLimited)).count()
+    pub fn refusal(&self, key: ReadKey) -> Option<ProblemKind> {
+        Some(self.heard[&key].problem.as_ref()?.error)
+    }
+
+    pub fn limited(&self, keys: &[ReadKey]) -> usize {
+        keys.iter().filter(|&&key| self.refusal(key) == Some(ProblemKind::RateLimited)).count()
     }
 
     /// What a caller that came now would be told.
-    pub fn stage(&self, id: RequestId) -> Stage {
-        self.pool.next_update(id, &mut Cursor::default()).unwrap().stage
+    pub fn stage(&self, key: ReadKey) -> Stage {
+        self.pool.progress(key).unwrap().stage
     }
 
     pub fn open_requests(&self) -> usize {
         self.pool.status(true, self.now_ms).open_requests
     }
 
+    fn call_for(&mut self, verdict: &Verdict, handles: &[Handle]) -> Asking {
+        let via = if verdict.is_allowed && !verdict.is_permanent { Via::Ledger } else { self.via };
+        self.sign(&reader(), handles, |request| Request { via, ..request })
+    }
+
+    fn reply(&mut self, call: SharesCall, answers: Vec<Result<Bytes, Refused>>) {
+        let finalized = self.finalized.saturating_sub(self.blocks_behind[call.key_node]);
+        let shares = Shares { finalized, busy_ms: self.busy_ms, answers, ..Shares::default() };
+        let is_up = self.is_up[call.key_node];
+        self.pool.on_shares(call, is_up.then_some(shares), self.now_ms);
+    }
+
     fn collect(&mut self) {
         for action in self.pool.take_actions() {
             match action {
-                Action::Notify(id) => {
-                    let heard = self.heard.get_mut(&id).unwrap();
-                    let Some(update) = self.pool.next_update(id, &mut heard.cursor) else { continue };
+                Action::Notify(key) => {
+                    let (heard, progress) = (self.heard.get_mut(&key).unwrap(), self.pool.progress(key));
+                    let Some(update) = progress.and_then(|it| it.next_update(0, &mut heard.cursor)) else {
+                        continue;
+                    };
                     heard
                         .key_nodes
                         .extend(update.answers.iter().flat_map(|it| &it.shares).map(|it| it.key_node));
                     heard.stages.push(update.stage);
                 }
-                Action::Refuse(id, problem) => self.heard.get_mut(&id).unwrap().problem = Some(problem),
+                Action::Refuse(key, problem) => self.heard.get_mut(&key).unwrap().problem = Some(problem),
                 Action::Screen(screening) => self.screenings.push(screening),
-                Action::Fetch(fetch) => self.fetches.push(fetch),
+                Action::Fetch(fetch) => self.take_fetch(fetch),
                 Action::Submit(batch) => self.batches.push(batch),
+                Action::Ask(call) => self.take_call(call),
             }
         }
+    }
+
+    fn take_call(&mut self, call: SharesCall) {
+        assert!(call.call.fits() && call.call.block <= self.finalized);
+        for ask in &call.call.asks {
+            let key = match &ask.warrant {
+                Warrant::Permit { permit, .. } => self.keys[&permit.permit.session_key],
+                Warrant::Ledger(request) => request.id(&self.network),
+            };
+            self.asks.push((call.key_node, call.call.class, key, ask.clone()));
+        }
+        if call.lane.is_some() && self.is_up[call.key_node] {
+            return self.calls[call.key_node].push(call);
+        }
+        if self.is_up[call.key_node] {
+            self.accusations[call.key_node].extend(call.call.accusations.iter().cloned());
+        }
+        self.reply(call, Vec::new());
     }
 }

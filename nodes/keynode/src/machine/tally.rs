@@ -1,262 +1,119 @@
-//! Counts operators' votes, and catches those who vote wrongly.
+//! Counts the votes that operators list unasked, so that a gateway need not bring those on a payslip.
+//!
+//! It is only a cache, since a gateway brings the votes that a node lacks. But no liar can empty it: a vote that too few
+//! share takes room of its own operator's, and without room it is not counted.
 
-use std::collections::VecDeque;
-use std::sync::Arc;
+use veilpay_protocol::{Digest, Handle, Network, Vote};
+use veilpay_reads::Generations;
 
-use serde::{Deserialize, Serialize};
-use veilpay_protocol::wire::MAX_ASK;
-use veilpay_protocol::{Address, B256, Digest, Handle, Network, Signature, SignedVotes, Vote};
-use veilpay_reads::NodeSet;
+use super::ballot::{Backing, Ballot, Room, VoteRecords};
+use super::votes::SignedVote;
+use super::{Bounds, CheckedVotes, Evidence};
 
-use super::votes::{CheckedVotes, KeptVote, SignedVote};
+/// An honest operator can be this far ahead of the seventh fastest, which is two seconds of a rush.
+const DOUBTFUL_VOTES: usize = 1 << 14;
+/// A ballot that never gets a quorum, as after a reorganization, gives its voters' room back after four of these.
+const GENERATION_MS: u64 = 30_000;
 
-/// Each operator's newest votes are kept with their signatures, in case one turns out wrong. A [`Ballot`] keeps those
-/// that are in doubt for longer, but this also catches liars who are too many for that.
-const KEPT_VOTES: usize = MAX_ASK;
-/// So many of one operator's votes are kept in ballots. The earlier ones stay, so a liar cannot push any out.
-const DOUBTFUL_VOTES: usize = 8 * MAX_ASK;
-
-/// An operator's signature on a digest other than the accepted one. Anyone can check it against the
-/// handle's checkpoint.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Evidence {
-    /// Its seat, or the last that it had.
-    pub operator: usize,
-    /// Seats move, and this does not. It is filled in when the exhibit is kept.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub address: Option<Address>,
-    pub handle: Handle,
-    pub accepted: Digest,
-    pub voted: Digest,
-    /// From the vote up to the root of its batch, which is what the operator signed.
-    pub path: Vec<B256>,
-    pub signature: Signature,
+pub struct Tally {
+    accepted: Generations<Handle, Backing>,
+    open: Generations<Handle, Ballot>,
+    rooms: Vec<Room>,
+    records: VoteRecords,
+    quorum: usize,
+    may_be_bad: usize,
+    aged_ms: u64,
 }
 
-impl Evidence {
-    /// One is enough to convict.
-    pub const MAX_PER_OPERATOR: usize = 4;
-
-    /// The operator that signed the vote, if one did.
-    pub fn voter(&self, network: &Network) -> Option<usize> {
-        let vote = Vote { handle: self.handle, digest: self.voted };
-        SignedVotes::voter_of_one(network, vote, &self.path, &self.signature)
-    }
-
-    /// The same with its signer's address and present seat. `None` unless it was signed for this network, before its
-    /// upgrade or since, by one who sits or whom it names.
-    pub fn in_view_of(&self, network: &Network) -> Option<Self> {
-        let (vote, contracts) = (Vote { handle: self.handle, digest: self.voted }, network.contracts);
-        let address = [contracts.checkpoints]
-            .into_iter()
-            .chain(contracts.founding.map(|it| it.checkpoints))
-            .filter_map(|contract| {
-                SignedVotes::signer_of_one(network, contract, vote, &self.path, &self.signature)
-            })
-            .find(|&signer| self.address == Some(signer) || network.operator_index(signer).is_some())?;
-        let operator = network.operator_index(address).unwrap_or(self.operator);
-        Some(Self { operator, address: Some(address), ..self.clone() })
-    }
-}
-
-/// A digest, and the operators that vouch for it.
-#[derive(Clone, Copy, Debug)]
-pub struct Backing {
-    pub digest: Digest,
-    pub voters: NodeSet,
-}
-
-/// A digest that has a quorum or a checkpoint.
-#[derive(Clone, Copy)]
-pub struct Accepted {
-    pub backing: Backing,
-    /// Its ballot's [`Ballot::since`].
-    pub since: u64,
-}
-
-/// Each operator's latest vote on one handle.
-pub struct Ballot {
-    /// How many streams had opened when it began. An operator on a later one may have lost what it voted on.
-    pub since: u64,
-    voters: NodeSet,
-    backings: Vec<Backing>,
-    /// The votes that may be wrong, even if they have been replaced. Two of one operator are enough: one of them is.
-    doubtful: Vec<(KeptVote, Room)>,
-}
-
-/// An operator's room for votes in doubt. Each of them holds a clone, so they are counted however their ballots end.
-#[derive(Clone, Default)]
-pub struct Room(Arc<()>);
-
-impl Room {
-    pub fn taken(&self) -> usize {
-        Arc::strong_count(&self.0) - 1
-    }
-}
-
-impl Ballot {
-    pub fn since(since: u64) -> Self {
-        Self { since, voters: NodeSet::default(), backings: Vec::new(), doubtful: Vec::new() }
-    }
-
-    pub fn voters(&self) -> NodeSet {
-        self.voters
-    }
-
-    pub fn voters_of(&self, digest: Digest) -> NodeSet {
-        self.backings
-            .iter()
-            .find(|backing| backing.digest == digest)
-            .map(|backing| backing.voters)
-            .unwrap_or_default()
-    }
-
-    /// Two voters of each digest. Successive turns reach all.
-    pub fn pair_for_each_digest(&self, turn: usize) -> NodeSet {
-        self.backings.iter().fold(NodeSet::default(), |all, backing| all.union(backing.voters.pair(turn)))
-    }
-
-    /// Returns the digest's voters. A new vote replaces an old one, so that a repaired operator counts again.
-    /// A digest is beyond doubt once it has more voters than may be bad.
-    pub fn cast(&mut self, signed: SignedVote, may_be_bad: usize, room: &Room) -> NodeSet {
-        let (operator, digest) = (signed.operator, signed.vote.digest);
-        let is_first = !self.voters.contains(operator);
-        if !is_first {
-            self.backings.retain_mut(|backing| {
-                backing.voters = backing.voters.without(operator);
-                !backing.voters.is_empty()
-            });
-        }
-        let at = self.backings.iter().position(|backing| backing.digest == digest).unwrap_or_else(|| {
-            self.backings.push(Backing { digest, voters: NodeSet::default() });
-            self.backings.len() - 1
-        });
-        let voters = self.backings[at].voters.with(operator);
-        (self.backings[at].voters, self.voters) = (voters, self.voters.with(operator));
-
-        let earlier = || self.kept().filter(|kept| kept.operator == operator);
-        if voters.len() == may_be_bad + 1 {
-            self.doubtful.retain(|(kept, _)| kept.signed().vote.digest != digest);
-        } else if voters.len() <= may_be_bad
-            && room.taken() < DOUBTFUL_VOTES
-            && (is_first || earlier().count() < 2 && earlier().all(|kept| kept.vote.digest != digest))
-        {
-            self.doubtful.reserve(if self.doubtful.is_empty() { may_be_bad + 2 } else { 1 });
-            self.doubtful.push((signed.keep(), room.clone()));
-        }
-        voters
-    }
-
-    fn kept(&self) -> impl Iterator<Item = SignedVote<'_>> {
-        self.doubtful.iter().map(|(kept, _)| kept.signed())
-    }
-
-    /// Those who have voted against `accepted`, each with its signed vote if that was kept here.
-    pub fn dissent(&self, accepted: Digest) -> impl Iterator<Item = (usize, Option<SignedVote<'_>>)> {
-        let wrong = move || self.kept().filter(move |kept| kept.vote.digest != accepted);
-        let still = self.voters().except(self.voters_of(accepted));
-        let all = wrong().fold(still, |all, kept| all.with(kept.operator));
-        all.iter().map(move |operator| (operator, wrong().find(|kept| kept.operator == operator)))
-    }
-}
-
-/// What an operator has sent that no liar could send more of than is computed and read.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Useful {
-    /// For accepted digests, and one for each.
-    pub votes: u32,
-    /// Right ones that were lacking.
-    pub ciphertexts: u32,
-}
-
-/// What each operator has lately signed, and what is held against it.
-pub struct VoteRecords {
-    records: Vec<Record>,
-    evidence: Vec<Evidence>,
-}
-
-#[derive(Default)]
-struct Record {
-    batches: VecDeque<CheckedVotes>,
-    held_votes: usize,
-    room: Room,
-    wrong_votes: u64,
-    exhibits: usize,
-    useful: Useful,
-}
-
-impl VoteRecords {
-    pub fn new(operators: usize) -> Self {
-        Self { records: (0..operators).map(|_| Record::default()).collect(), evidence: Vec::new() }
-    }
-
-    pub fn room_of(&self, operator: usize) -> &Room {
-        &self.records[operator].room
-    }
-
-    pub fn useful(&mut self, operator: usize) -> &mut Useful {
-        &mut self.records[operator].useful
-    }
-
-    pub fn doubtful_votes(&self) -> usize {
-        self.records.iter().map(|record| record.room.taken()).sum()
-    }
-
-    pub fn remember(&mut self, batch: &CheckedVotes) {
-        let record = &mut self.records[batch.operator()];
-        record.held_votes += batch.len();
-        while record.held_votes > KEPT_VOTES
-            && let Some(oldest) = record.batches.pop_back()
-        {
-            record.held_votes -= oldest.len();
-        }
-        if batch.len() > 0 {
-            record.batches.push_front(batch.clone());
+impl Tally {
+    pub fn new(network: &Network, bounds: Bounds) -> Self {
+        let (operators, quorum) = (network.operators.len(), network.operators.threshold);
+        let may_be_bad = operators - quorum;
+        Self {
+            accepted: Generations::new(bounds.digests as usize),
+            // All liars together cannot fill a generation.
+            open: Generations::new(4 * (may_be_bad + 1) * DOUBTFUL_VOTES),
+            rooms: (0..operators).map(|_| Room::default()).collect(),
+            records: VoteRecords::new(operators),
+            quorum,
+            may_be_bad,
+            aged_ms: 0,
         }
     }
 
-    /// Ends a ballot in favour of `digest`, and blames those who voted otherwise.
-    pub fn close(&mut self, handle: Handle, ballot: &Ballot, digest: Digest) -> Accepted {
-        ballot.dissent(digest).for_each(|(operator, signed)| self.blame(operator, handle, digest, signed));
-        let voters = ballot.voters_of(digest);
-        voters.iter().for_each(|operator| self.useful(operator).votes += 1);
-        Accepted { backing: Backing { digest, voters }, since: ballot.since }
+    /// The digest that a quorum has listed, if that is remembered.
+    pub fn accepted(&self, handle: Handle) -> Option<Digest> {
+        self.accepted.get(&handle).map(|backing| backing.digest)
     }
 
-    /// Without `signed`, the vote is looked for among the operator's newest.
-    pub fn blame(&mut self, operator: usize, handle: Handle, accepted: Digest, signed: Option<SignedVote>) {
-        let record = &mut self.records[operator];
-        record.wrong_votes += 1;
-        let is_wrong = |signed: &SignedVote| signed.vote.handle == handle && signed.vote.digest != accepted;
-        // The search is slow, so it is not made for every vote of liars whose exhibits are never found.
-        let is_due = record.wrong_votes <= KEPT_VOTES as u64 || record.wrong_votes.is_power_of_two();
-        let search = || record.batches.iter().filter(|_| is_due).flat_map(CheckedVotes::votes).find(is_wrong);
-        if record.exhibits < Evidence::MAX_PER_OPERATOR
-            && let Some(signed) = signed.or_else(search)
-        {
-            let (voted, path, signature) = (signed.vote.digest, signed.path(), signed.signature());
-            self.evidence.push(Evidence {
-                operator,
-                address: None,
-                handle,
-                accepted,
-                voted,
-                path,
-                signature,
-            });
-            record.exhibits += 1;
+    /// Returns how many of its operator's votes have proved right since its last batch. No liar can have more of those
+    /// than there are values.
+    pub fn on_votes(&mut self, votes: &CheckedVotes, now_ms: u64) -> u32 {
+        if now_ms >= self.aged_ms + GENERATION_MS {
+            self.aged_ms = now_ms;
+            self.open.age();
         }
+        self.records.remember(votes);
+        votes.votes().for_each(|signed| self.cast(signed));
+        std::mem::take(self.records.right_votes(votes.operator()))
     }
 
+    /// A seat has a new holder. It must not be credited with its predecessor's votes, nor blamed for them.
+    pub fn on_reseated(&mut self, operator: usize) {
+        self.open.values_mut().for_each(|ballot| ballot.forget(operator));
+        self.records.forget(operator);
+    }
+
+    /// The wrong votes that have come to light since the last call.
     pub fn take_evidence(&mut self) -> Vec<Evidence> {
-        std::mem::take(&mut self.evidence)
+        self.records.take_evidence()
     }
 
-    pub fn wrong_votes(&self, operator: usize) -> u64 {
-        self.records[operator].wrong_votes
+    /// Counts a wrong vote that a gateway has shown.
+    pub fn on_accusation(&mut self, evidence: &Evidence) {
+        self.records.on_accusation(evidence);
     }
 
+    /// By seat.
+    pub fn wrong_votes(&self) -> Vec<u64> {
+        (0..self.rooms.len()).map(|operator| self.records.wrong_votes(operator)).collect()
+    }
+
+    /// Each operator's newest votes, which are kept with their signatures.
     pub fn held_votes(&self) -> usize {
-        self.records.iter().map(|record| record.held_votes).sum()
+        self.records.held_votes()
+    }
+
+    /// Votes that too few share as yet.
+    pub fn doubtful_votes(&self) -> usize {
+        self.rooms.iter().map(Room::taken).sum()
+    }
+
+    fn cast(&mut self, signed: SignedVote) {
+        let (&Vote { handle, digest }, room) = (signed.vote, &self.rooms[signed.operator]);
+        let has_room = room.taken() < DOUBTFUL_VOTES;
+        // No handle is in both tables. Most votes are for the open one, which is small enough to be in the cache.
+        let ballot = if let Some(ballot) = self.open.get_mut(&handle) {
+            ballot
+        } else if let Some(backing) = self.accepted.get_mut(&handle) {
+            if backing.digest == digest {
+                *self.records.right_votes(signed.operator) +=
+                    u32::from(!backing.voters.contains(signed.operator));
+                backing.voters = backing.voters.with(signed.operator);
+            } else {
+                self.records.blame(signed.operator, handle, backing.digest, Some(signed));
+            }
+            return;
+        } else if has_room {
+            self.open.insert(handle, Ballot::default())
+        } else {
+            return;
+        };
+        if (has_room || ballot.voters_of(digest).len() >= self.may_be_bad)
+            && ballot.cast(signed, self.may_be_bad, room).len() >= self.quorum
+            && let Some(ballot) = self.open.remove(&handle)
+        {
+            self.accepted.insert(handle, self.records.close(handle, &ballot, digest));
+        }
     }
 }

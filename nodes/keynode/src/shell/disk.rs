@@ -1,5 +1,4 @@
-//! The little that a key node keeps on disk: evidence, the last finalized block that it saw, and the value that it calls
-//! the roll on.
+//! The little that a key node keeps on disk: evidence, and the last finalized block that it saw.
 //!
 //! It needs none of that in order to answer, so a full or lost disk costs a warning.
 
@@ -15,11 +14,10 @@ use tracing::warn;
 use veilpay_node::whole_file;
 use veilpay_protocol::{BlockId, Digest, Network};
 
-use crate::{Evidence, Sample};
+use crate::Evidence;
 
 const EVIDENCE: &str = "evidence.json";
 const FINALIZED: &str = "finalized.json";
-const SAMPLE: &str = "roll.json";
 
 pub struct Disk {
     dir: PathBuf,
@@ -56,8 +54,8 @@ impl Disk {
     }
 
     /// The seats of the sitting operators against which it has evidence.
-    pub fn liars(&self) -> impl Iterator<Item = usize> {
-        self.evidence().into_iter().filter_map(|exhibit| self.network.operator_index(exhibit.address?))
+    pub fn liars(&self, sitting: &Network) -> impl Iterator<Item = usize> {
+        self.evidence().into_iter().filter_map(|exhibit| sitting.operator_index(exhibit.address?))
     }
 
     /// Keeps the first few exhibits against each operator. Blocks on the disk.
@@ -97,16 +95,6 @@ impl Disk {
     pub fn set_finalized(&self, block: BlockId) {
         let _writing = self.writing.lock();
         write(&self.dir.join(FINALIZED), &block);
-    }
-
-    pub fn sample(&self) -> Option<Sample> {
-        read(&self.dir.join(SAMPLE)).ok()??
-    }
-
-    /// Blocks on the disk.
-    pub fn set_sample(&self, sample: Option<Sample>) {
-        let _writing = self.writing.lock();
-        write(&self.dir.join(SAMPLE), &sample);
     }
 }
 
@@ -202,6 +190,7 @@ mod tests {
             operator,
             address: Some(identity(operator).address()),
             handle,
+            list: Vec::new(),
             accepted,
             voted,
             path: Vec::new(),
@@ -239,7 +228,7 @@ mod tests {
             network.operators = veilpay_protocol::Committee::new(2, sitting.map(operator).into());
             let disk = Disk::open(dir.path(), &network);
             assert_eq!(disk.evidence(), [Evidence { operator: 0, ..exhibit(1) }]);
-            assert_eq!(Vec::from_iter(disk.liars()), liars);
+            assert_eq!(Vec::from_iter(disk.liars(&network)), liars);
         }
     }
 

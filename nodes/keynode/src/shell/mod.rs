@@ -1,13 +1,11 @@
 //! The IO around the state machines.
 
+mod batches;
 mod disk;
-mod driver;
-mod machines;
-mod roll;
+mod ledger;
 mod routes;
 mod service;
 mod streams;
-mod telemetry;
 mod workers;
 
 use std::sync::{Arc, OnceLock};
@@ -15,18 +13,18 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use axum::Router;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 use veilpay_chain::{FollowError, Header, Rpc, RpcError, Tag, wait_until_verified};
 use veilpay_node::{BadConfig, Context, cleartext};
 use veilpay_protocol::BlockId;
 
 use crate::{Bounds, Sealer, ceremony};
 use disk::Disk;
-use machines::Machines;
+
 use routes::Front;
 pub use routes::Status;
 use service::Service;
-use workers::Workers;
+pub use service::Stats;
 
 /// Long, so that a slow link still works.
 const CALL_TIMEOUT: Duration = Duration::from_secs(12);
@@ -54,7 +52,7 @@ pub async fn run(ctx: Context) -> Result<()> {
     ceremony::check_backup_choice(&ctx).context(BadConfig)?;
     let ((on_key, key), trouble) = (oneshot::channel(), ceremony::KeyTrouble::default());
     let committee = async {
-        wait_until_verified(&rpc, &ctx.network).await?;
+        wait_until_verified(&rpc, || ctx.sitting()).await?;
         Err(ceremony::attend(&ctx, &rpc, on_key, trouble.clone()).await)
     };
     let Some(index) = ctx.network.key_node_index(ctx.identity.address()) else {
@@ -71,17 +69,18 @@ pub async fn run(ctx: Context) -> Result<()> {
 
     let work = async {
         let (keys, share) = key.await?;
-        let sealer = Arc::new(Sealer::new(ctx.network.clone(), ctx.identity.clone(), &keys, share)?);
+        let sealer = Sealer::new(ctx.network.clone(), ctx.identity.clone(), &keys, share)?;
         let start = starting_point(&rpc, disk.finalized()).await.map_err(|violation| ctx.halt(violation))?;
-        let workers = Workers::start(&sealer, bounds.cores.map_or(1, u16::from));
-        let (calls, to_make) = mpsc::unbounded_channel();
-        let machines = Machines::start(&ctx, index, bounds, &start, workers, &calls);
-        let started = Arc::new(Service::new(ctx.clone(), rpc.clone(), sealer, disk, machines));
+        let started = Arc::new(Service::new(ctx.clone(), rpc.clone(), sealer, disk, bounds, &start));
         let _streams = streams::follow_operators(&started);
-        service.get_or_init(|| started).clone().run(start.id(), to_make).await
+        let service = service.get_or_init(|| started);
+        tokio::select! {
+            failed = service.follow_chain() => failed,
+            never = service.roll_call.run(rpc.clone()) => match never {},
+        }
     };
     tokio::select! {
-        served = ctx.serve(front.router(bounds)) => served,
+        served = ctx.serve(front.router()) => served,
         failed = committee => failed,
         failed = work => failed,
     }

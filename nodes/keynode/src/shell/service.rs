@@ -1,296 +1,171 @@
-//! Feeds the [`Machines`] the chain, and makes the calls that they ask for.
+//! What a serving key node holds, and how it follows the chain.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::iter::{from_fn, once};
 use std::sync::Arc;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use metrics::{counter, histogram};
+use metrics::{counter, gauge};
 use parking_lot::Mutex;
-use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::sync::{OnceCell, watch};
-use tokio::task::JoinSet;
-use tokio::time::{MissedTickBehavior, interval, sleep};
-use tracing::{debug, warn};
-use veilpay_chain::{Answered, AskedAt, GasLimiter, Header, Rpc, RpcError, Scope, Tag, follow};
-use veilpay_node::{Context, Peer, READY_FOR};
-use veilpay_protocol::abi::Executor::Access;
-use veilpay_protocol::checkpoint::InclusionProof;
-use veilpay_protocol::wire::AskProofs;
-use veilpay_protocol::{B256, BatchId, BlockId, ChainUpdate, Class, Grantor, Handle, PerClass};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::{MissedTickBehavior, interval};
+use tracing::warn;
+use veilpay_chain::{Header, Rpc, Scope, follow};
+use veilpay_node::{Context, Refusal};
+use veilpay_protocol::{BlockId, ChainUpdate};
 
 use super::disk::{Disk, save_newest};
-use super::machines::{Machines, Serving};
-use super::roll::RollCall;
-use super::telemetry::publish_metrics;
-use super::{CALL_TIMEOUT, LEDGER_RETRY};
-use crate::{AccessCheck, Action, Caller, Load, Sealer, Stats, WantChecker};
+use super::ledger::LedgerState;
+use super::workers::Workers;
+use crate::roll::RollCall;
+use crate::{Bounds, Checker, Evidence, Judge, Sealer, Tally};
 
-/// The machine takes updates only once in a poll, so a node that catches up gives it several.
-const UPDATES_AT_ONCE: usize = 16;
 /// How often a node that gets no blocks looks whether it has fallen behind, or lost its operators.
 const LAG_INTERVAL: Duration = Duration::from_millis(100);
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
-/// Reads of the ledger that one reply of an operator may cause.
-const MAX_ROOTS_PER_REPLY: usize = 64;
-/// Old blocks are read at once only up to this much gas in each class, apart from what the follower reads.
-const LOADING_MGAS: u32 = 300;
-/// A path of 32 hashes, a digest and a batch fit in this.
-const MAX_PROOF_BYTES: usize = 1_200;
 
-/// For each request, its handles' grantors if it is allowed.
-type Verdicts = Answered<Option<Vec<Grantor>>>;
+/// Part of `GET /v1/status`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stats {
+    pub head: u64,
+    pub finalized: u64,
+    pub held_votes: usize,
+    /// Listed votes that too few share as yet.
+    pub unasked_votes: usize,
+    /// The rest count from the start. This is every read that anyone has sent, repeats included.
+    pub asked: u64,
+    /// Those that it has answered, and those that it has not.
+    pub released: u64,
+    pub refused: u64,
+    /// Values that came with a path to a checkpoint that held.
+    pub proved: u64,
+    /// Each operator's votes against an accepted digest.
+    pub wrong_votes: Vec<u64>,
+}
 
 pub struct Service {
     pub ctx: Context,
-    pub machines: Machines,
-    pub roll_call: Arc<RollCall>,
-    pub sealer: Arc<Sealer>,
-    pub checker: WantChecker,
-    pub operators: Vec<Peer>,
+    pub checker: Checker,
+    /// Whoever needs both locks takes this one first.
+    pub judge: Mutex<Judge>,
+    pub tally: Mutex<Tally>,
+    /// The judge's.
+    pub finalized: watch::Sender<BlockId>,
+    pub sealer: Sealer,
+    pub roll_call: RollCall,
+    pub workers: Workers,
+    pub ledger: LedgerState,
+    pub operators_up: AtomicUsize,
+    pub asked: AtomicU64,
+    pub released: AtomicU64,
+    pub proved: AtomicU64,
     rpc: Rpc,
-    /// Each has its own limit on calls in flight, so that nobody's checks wait behind another's.
-    checkers: Mutex<BTreeMap<(Caller, Class), Rpc>>,
-    /// The block of the last access check, which the next is likely to name too.
-    checked_at: Mutex<Option<Arc<Header>>>,
-    /// Of its endpoint.
-    tells_twins_apart: OnceCell<bool>,
-    loads: PerClass<GasLimiter>,
     disk: Arc<Disk>,
 }
 
 impl Service {
-    pub fn new(ctx: Context, rpc: Rpc, sealer: Arc<Sealer>, disk: Arc<Disk>, machines: Machines) -> Self {
+    /// It starts after a final block.
+    pub fn new(
+        ctx: Context,
+        rpc: Rpc,
+        sealer: Sealer,
+        disk: Arc<Disk>,
+        bounds: Bounds,
+        after: &Header,
+    ) -> Self {
+        let roll_call = RollCall::new(ctx.clone());
+        disk.evidence().iter().filter_map(|it| it.address).for_each(|liar| roll_call.suspect(liar, 0));
         Self {
-            machines,
-            roll_call: Arc::new(RollCall::new(&ctx.network, &disk)),
+            roll_call,
+            checker: Checker::default(),
+            judge: Mutex::new(Judge::new(bounds, after.id(), after.timestamp)),
+            tally: Mutex::new(Tally::new(&ctx.network, bounds)),
+            finalized: watch::Sender::new(after.id()),
             sealer,
-            checker: WantChecker::new(ctx.network.clone()),
-            operators: ctx.operators(),
+            workers: Workers::new(bounds),
+            ledger: LedgerState::new(rpc.clone(), &ctx.network),
+            operators_up: AtomicUsize::new(0),
+            asked: AtomicU64::new(0),
+            released: AtomicU64::new(0),
+            proved: AtomicU64::new(0),
             ctx,
             rpc,
-            checkers: Mutex::default(),
-            checked_at: Mutex::default(),
-            tells_twins_apart: OnceCell::new(),
-            loads: PerClass::new(|_| GasLimiter::new(LOADING_MGAS)),
             disk,
         }
     }
 
-    /// The machines' figures. The roll learns from them who has lied.
-    pub async fn stats(&self) -> Stats {
-        let stats = self.machines.stats().await;
-        self.roll_call.roll.lock().on_wrong_votes(&stats.wrong_votes);
-        stats
+    pub fn check_serving(&self) -> Result<(), Refusal> {
+        if self.ctx.is_serving() { Ok(()) } else { Err(Refusal::unavailable("catching up with the ledger")) }
+    }
+
+    pub fn stats(&self) -> Stats {
+        let (judge, tally, released) = (self.judge.lock(), self.tally.lock(), self.released.load(Relaxed));
+        let asked = self.asked.load(Relaxed);
+        Stats {
+            head: judge.head(),
+            finalized: judge.finalized(),
+            held_votes: tally.held_votes(),
+            unasked_votes: tally.doubtful_votes(),
+            asked,
+            released,
+            refused: asked.saturating_sub(released),
+            proved: self.proved.load(Relaxed),
+            wrong_votes: tally.wrong_votes(),
+        }
+    }
+
+    /// The tally gives only a few exhibits for each operator.
+    pub fn keep(&self, evidence: Vec<Evidence>) {
+        for evidence in evidence {
+            warn!(operator = evidence.operator, handle = %evidence.handle, "an operator signed a wrong digest");
+            let Some(evidence) = evidence.in_view_of(&self.ctx.sitting()) else { continue };
+            evidence.address.inspect(|&liar| self.roll_call.report_lie(liar));
+            let disk = self.disk.clone();
+            tokio::task::spawn_blocking(move || disk.keep(evidence));
+        }
     }
 
     /// Runs until it is dropped, or the ledger breaks finality.
-    pub async fn run(self: Arc<Self>, start: BlockId, calls: UnboundedReceiver<Action>) -> Result<()> {
-        let (finalized, disk) = (watch::Sender::new(start), self.disk.clone());
-        let mut tasks = JoinSet::new();
-        tasks.spawn(self.clone().make_calls(calls));
-        tasks.spawn(self.clone().report(finalized.subscribe()));
-        tasks.spawn(self.roll_call.clone().run(disk.clone()));
-        tokio::spawn(save_newest(finalized.subscribe(), SAVE_INTERVAL, move |block| {
-            disk.set_finalized(block)
+    pub async fn follow_chain(&self) -> Result<()> {
+        let (start, disk) = (*self.finalized.borrow(), self.disk.clone());
+        tokio::spawn(save_newest(self.finalized.subscribe(), SAVE_INTERVAL, move |it| {
+            disk.set_finalized(it)
         }));
-        self.follow_chain(start, &finalized).await
-    }
-
-    async fn report(self: Arc<Self>, mut finalized: watch::Receiver<BlockId>) {
-        finalized.mark_changed();
-        while finalized.changed().await.is_ok() {
-            publish_metrics(&self.machines, self.stats().await, self.roll_call.operators_up()).await;
-        }
-    }
-
-    async fn follow_chain(&self, start: BlockId, finalized: &watch::Sender<BlockId>) -> Result<()> {
-        let mut updates = follow(self.rpc.clone(), &self.ctx.network, Scope::All, Some(start));
-        let (mut updated_at, mut ticks) = (Instant::now(), interval(LAG_INTERVAL));
+        let mut updates = follow(self.rpc.clone(), &self.ctx.network, Scope::WithoutPrograms, Some(start));
+        let mut ticks = interval(LAG_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
-                first = updates.recv() => {
-                    let first = first.context("the chain follower stopped")?;
-                    let all = once(first).chain(from_fn(|| updates.try_recv())).take(UPDATES_AT_ONCE);
-                    let all = all.collect::<Result<_, _>>().map_err(|violation| self.ctx.halt(violation))?;
-                    self.take_in(all, finalized).await;
+                update = updates.recv() => {
+                    let update = update.context("the chain follower stopped")?;
+                    let update = update.map_err(|violation| self.ctx.halt(violation))?;
+                    self.judge.lock().on_chain(&update);
+                    if let ChainUpdate::Finalize(block) = update {
+                        self.finalized.send_replace(block);
+                    }
                     self.ctx.note_update(updates.is_progressing());
-                    updated_at = Instant::now();
                 }
                 _ = ticks.tick() => {
-                    let is_cut_off = self.roll_call.operators_up() < self.ctx.network.operators.threshold;
+                    let is_cut_off = self.operators_up.load(Relaxed) < self.ctx.network.operators.threshold;
                     self.ctx.set_lacking(is_cut_off.then_some("streams to a quorum of operators"));
+                    self.publish_metrics();
                 }
             }
             self.ctx.set_serving(updates.has_reached_the_head());
-            // No block may come to say that a request has expired. A clock that is wrong does no harm while they do.
-            if self.ctx.is_serving() && updated_at.elapsed() >= READY_FOR {
-                let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-                self.machines.serving.tell("blocks", move |it, _| it.requests.pass_time(now));
-            }
         }
     }
 
-    async fn take_in(&self, updates: Vec<ChainUpdate>, finalized: &watch::Sender<BlockId>) {
-        updates.iter().for_each(|update| self.roll_call.roll.lock().on_chain(update));
-        let newest_final = updates.iter().rev().find_map(|update| match update {
-            ChainUpdate::Finalize(block) => Some(*block),
-            _ => None,
-        });
-        let take_in = move |it: &mut Serving, _| {
-            updates.iter().for_each(|update| it.requests.on_chain(update));
-            // Freeing a block is slow too, so it is left to the caller.
-            updates
-        };
-        self.machines.serving.ask("blocks", take_in).await;
-        if let Some(block) = newest_final {
-            finalized.send_replace(block);
+    fn publish_metrics(&self) {
+        let stats = self.stats();
+        gauge!("veilpay_keynode_finalized").set(stats.finalized as f64);
+        gauge!("veilpay_keynode_operators_up").set(self.operators_up.load(Relaxed) as f64);
+        counter!("veilpay_keynode_asked_total").absolute(stats.asked);
+        counter!("veilpay_keynode_released_total").absolute(stats.released);
+        counter!("veilpay_keynode_refused_total").absolute(stats.refused);
+        counter!("veilpay_keynode_proved_total").absolute(stats.proved);
+        for (operator, &count) in stats.wrong_votes.iter().enumerate() {
+            counter!("veilpay_keynode_wrong_votes_total", "operator" => operator.to_string()).absolute(count);
         }
     }
-
-    async fn make_calls(self: Arc<Self>, mut calls: UnboundedReceiver<Action>) {
-        let mut under_way = JoinSet::new();
-        while let Some(call) = calls.recv().await {
-            under_way.spawn(self.clone().perform(call));
-            while under_way.try_join_next().is_some() {}
-        }
-    }
-
-    async fn perform(self: Arc<Self>, action: Action) {
-        match action {
-            Action::CheckAccess(check) => {
-                let asked_at = Instant::now();
-                let verdicts = or_pause(self.check_access(&check).await).await;
-                histogram!("veilpay_keynode_access_check_seconds").record(asked_at.elapsed());
-                self.machines.serving.tell("ledger", move |it, _| match verdicts {
-                    Some(Answered { block, answers }) => {
-                        it.requests.on_access_at(block, &check, Some(answers))
-                    }
-                    None => it.requests.on_access(&check, None),
-                });
-            }
-            Action::AskRoots(query) => {
-                let roots =
-                    self.rpc.recorded_roots(self.ctx.network.contracts.checkpoints, &query.batches).await;
-                self.machines
-                    .serving
-                    .tell("ledger", move |it, _| it.requests.on_roots(&query, &roots.unwrap_or_default()));
-            }
-            Action::Load(load) => {
-                if or_pause(self.load(load).await).await != Some(true) {
-                    self.machines.serving.tell("ledger", move |it, _| it.requests.on_loaded(load, None));
-                }
-            }
-            Action::AskProofs { operator, class, handles } => {
-                let reply = self.fetch_proofs(operator, handles).await;
-                let (proofs, roots) =
-                    reply.inspect_err(|error| debug!(operator, %error, "no proofs")).unwrap_or_default();
-                self.machines.fetching[class].tell("proofs", move |it, now_ms| {
-                    it.fetcher.on_proofs(operator, &proofs, &roots, now_ms)
-                });
-            }
-            Action::Keep(evidence) => {
-                warn!(operator = evidence.operator, handle = %evidence.handle, "an operator signed a wrong digest");
-                _ = tokio::task::spawn_blocking(move || self.disk.keep(evidence)).await;
-            }
-            Action::Seal(_) => unreachable!("sealing is for the workers"),
-        }
-    }
-
-    /// All that is checked here holds for good, so any later final block may say it. One has to, if this node is further
-    /// behind than the bundled ledger keeps state.
-    async fn check_access(&self, check: &AccessCheck) -> Result<Verdicts, RpcError> {
-        counter!("veilpay_keynode_access_checks_total").increment(check.requests().count() as u64);
-        let block = self.header_of(check.block).await?;
-        if self.tells_twins_apart().await {
-            return self.verdicts(check, AskedAt::BlockOrFinalSince(&block)).await;
-        }
-        let (Answered { block, answers }, later) = tokio::try_join!(
-            self.verdicts(check, AskedAt::Block(&block)),
-            self.verdicts(check, AskedAt::FinalSince(&block))
-        )?;
-        let answers = answers.into_iter().zip(later.answers).map(|(verdict, later)| later.and(verdict));
-        Ok(Answered { block, answers: answers.collect() })
-    }
-
-    async fn verdicts(&self, check: &AccessCheck, at: AskedAt<'_>) -> Result<Verdicts, RpcError> {
-        let decryption = self.ctx.network.contracts.decryption;
-        let own = || self.rpc.with_own_limit();
-        let rpc = self.checkers.lock().entry((check.caller, check.class)).or_insert_with(own).clone();
-        let Answered { block, answers: reply } = rpc.may_read(decryption, check.reads(), at).await?;
-        let mut is_proven: Vec<bool> = reply.iter().map(|access| access.isPermanent).collect();
-        let look_ups: Vec<_> = check.shared().map(|(_, id, _)| id).collect();
-        if !look_ups.is_empty() {
-            let mut taken_in = rpc.requested_at(decryption, look_ups, at).await?.into_iter();
-            for (place, _, block) in check.shared().filter(|&(place, ..)| place < reply.len()) {
-                // Zero stands for a request that no block holds.
-                is_proven[place] = taken_in.next() == Some(block) && block != 0 && reply[place].isPublic;
-            }
-        }
-        let verdict = |(access, is_proven): (Access, bool)| {
-            (access.isAllowed && is_proven).then(|| access.grantors.into_iter().map(Grantor::from).collect())
-        };
-        Ok(Answered { block, answers: reply.into_iter().zip(is_proven).map(verdict).collect() })
-    }
-
-    /// An endpoint that could not be reached is asked again next time.
-    async fn tells_twins_apart(&self) -> bool {
-        let ask = async || match self.rpc.tells_twins_apart().await {
-            Err(error) if !error.is_an_answer() => Err(error),
-            answer => Ok(answer.unwrap_or(false)),
-        };
-        self.tells_twins_apart.get_or_try_init(ask).await == Ok(&true)
-    }
-
-    async fn header_of(&self, block: BlockId) -> Result<Arc<Header>, RpcError> {
-        if let Some(known) = self.checked_at.lock().clone().filter(|known| known.id() == block) {
-            return Ok(known);
-        }
-        let header = Arc::new(self.rpc.header(Tag::Hash(block.hash)).await?);
-        Ok(self.checked_at.lock().insert(header).clone())
-    }
-
-    /// Returns whether the machine was given the block. After a restart all gateways ask for the same ones.
-    async fn load(&self, load: Load) -> Result<bool, RpcError> {
-        let header = self.rpc.final_header(load.block).await?;
-        let _room = self.loads[load.class].admit(&header).await;
-        if !self.machines.serving.ask("ledger", move |it, _| it.requests.needs(load)).await {
-            return Ok(false);
-        }
-        let (block, size_bytes) =
-            self.rpc.decode_block(header, self.ctx.network.contracts, Scope::All).await?;
-        let take_in = move |it: &mut Serving, _| {
-            it.requests.on_loaded(load, Some((&block, size_bytes)));
-            block
-        };
-        self.machines.serving.ask("ledger", take_in).await;
-        Ok(true)
-    }
-
-    /// The proofs that the operator has, and the ledger's roots for their batches.
-    async fn fetch_proofs(
-        &self,
-        operator: usize,
-        handles: Vec<Handle>,
-    ) -> Result<(Vec<(Handle, InclusionProof)>, BTreeMap<BatchId, B256>)> {
-        let operator = self.operators[operator].with_max_reply_bytes(handles.len() * MAX_PROOF_BYTES);
-        let call = AskProofs(handles);
-        let reply = operator.call_without_deadline(&call, CALL_TIMEOUT).await?;
-        let proofs: Vec<_> =
-            call.0.into_iter().zip(reply).filter_map(|(handle, proof)| Some((handle, proof?))).collect();
-        let batches: BTreeSet<_> = proofs.iter().map(|(_, proof)| proof.batch).collect();
-        let batches = batches.into_iter().take(MAX_ROOTS_PER_REPLY).collect();
-        Ok((proofs, self.rpc.recorded_roots(self.ctx.network.contracts.checkpoints, &batches).await?))
-    }
-}
-
-/// The machine asks again as soon as it hears of a failure, so it hears a moment later.
-async fn or_pause<T>(outcome: Result<T, RpcError>) -> Option<T> {
-    if let Err(error) = &outcome {
-        debug!(%error, "the ledger gave no answer");
-        sleep(LEDGER_RETRY).await;
-    }
-    outcome.ok()
 }

@@ -1,74 +1,78 @@
 //! Public decryption: a key node signs a value only if the shares show it, for a final and public request.
 
 use veilpay_cipher::Subject;
-use veilpay_protocol::wire::{Claim, ClaimRefusal};
-use veilpay_protocol::{Requested, Signature, plaintext_hash};
+use veilpay_protocol::shares::{Claim, ClaimRefusal};
+use veilpay_protocol::{Signature, plaintext_hash};
 
-use crate::world::{GATEWAY, World, ciphertext, request};
+use crate::world::{World, ciphertext, grant, request};
 
-fn asked(is_public: bool) -> (World, Requested) {
-    let (mut world, asked) = (World::new(), Requested { is_public, ..request(1, &[10, 70_000]) });
-    world.commit([asked.clone()]);
-    world.compute([10, 70_000]);
-    world.run_ms(100);
-    (world, asked)
-}
-
-fn true_claim(world: &World, asked: &Requested) -> Claim {
+fn asked(is_public: bool) -> (World, Claim) {
+    let (mut world, request) = (World::new(), request(1, &[10, 70_000]));
+    world.commit([world.requested(&request, is_public), grant(&[10, 70_000])]);
     let shares = (4..13).map(|index| {
         let key = world.dealer.key_share(index);
-        let subjects = asked.handles.iter().map(|&handle| {
-            Subject::new(handle.0.0, &ciphertext(handle), asked.fold.limbs_of(handle)).unwrap()
+        let subjects = (request.handles.iter()).map(|&handle| {
+            Subject::new(handle.0.0, &ciphertext(handle), request.fold.limbs_of(handle)).unwrap()
         });
         let partials: Vec<_> = subjects.map(|subject| key.partial(&subject)).collect();
-        (index, key.share(&asked.id, &partials, &mut rand::thread_rng()).bytes.into())
+        (index, key.share(&request.id(&world.network), &partials, &mut rand::thread_rng()).bytes.into())
     });
-    Claim {
+    let (shares, values) = (shares.collect(), world.values(&request.handles));
+    let claim = Claim {
         verifier: Default::default(),
-        request: asked.id,
+        request,
         block: 1,
-        values: vec![10, 70_000],
-        shares: shares.collect(),
-    }
+        values,
+        plaintexts: vec![10, 70_000],
+        shares,
+    };
+    (world, claim)
 }
 
 fn submit(world: &mut World, claim: &Claim) -> Result<Vec<Signature>, ClaimRefusal> {
-    _ = world.node.claimable(claim.request, claim.block, GATEWAY, world.now_ms);
-    world.run_ms(100);
-    world.sealer.attest(&world.node.claimable(claim.request, claim.block, GATEWAY, world.now_ms)?, claim)
+    let job = world.hear(claim.block, &[claim.ask()], &[]).claimable()?;
+    world.sealer().attest(&job, claim)
 }
 
 #[test]
-fn true_values_are_signed_once_the_request_is_final() {
-    let (mut world, asked) = asked(true);
-    let claim = true_claim(&world, &asked);
-    world.ask(1, 1);
+fn true_values_are_signed_once_the_request_is_final_and_after_a_restart() {
+    let (mut world, claim) = asked(true);
     assert_eq!(submit(&mut world, &claim), Err(ClaimRefusal::NotReady));
-
     world.finalize(1);
-    let signatures = submit(&mut world, &claim).unwrap();
-    assert_eq!(signatures.len(), 2);
-    for ((&handle, &value), signature) in asked.handles.iter().zip(&claim.values).zip(signatures) {
-        let signer = signature.signer(plaintext_hash(&world.network, Default::default(), handle, value));
-        assert_eq!(signer, Some(world.network.key_nodes[0].address));
+    for _ in 0..2 {
+        let signatures = submit(&mut world, &claim).unwrap();
+        assert_eq!(signatures.len(), 2);
+        for ((&handle, &value), signature) in
+            claim.request.handles.iter().zip(&claim.plaintexts).zip(signatures)
+        {
+            let signer = signature.signer(plaintext_hash(&world.network, Default::default(), handle, value));
+            assert_eq!(signer, Some(world.network.key_nodes[0].address));
+        }
+        world.restart();
     }
 }
 
 #[test]
 fn a_reader_cannot_have_a_private_value_signed() {
-    let (mut world, asked) = asked(false);
+    let (mut world, claim) = asked(false);
     world.finalize(1);
-    let claim = true_claim(&world, &asked);
-    assert_eq!(submit(&mut world, &claim), Err(ClaimRefusal::NotPublic));
+    for _ in 0..2 {
+        assert_eq!(submit(&mut world, &claim), Err(ClaimRefusal::NotPublic));
+        let direct = [world.direct(&[10, 70_000], &[])];
+        assert_eq!(world.hear(1, &direct, &[]).claimable(), Err(ClaimRefusal::NotPublic));
+        world.restart();
+    }
 }
 
 #[test]
 fn a_claim_with_anything_wrong_gets_no_signature() {
-    let (mut world, asked) = asked(true);
+    let (mut world, true_claim) = asked(true);
     world.finalize(1);
-    let cheats: [fn(&mut Claim); 7] = [
-        |claim| claim.values[1] += 1,
-        |claim| claim.values.truncate(1),
+    let cheats: [fn(&mut Claim); 9] = [
+        |claim| claim.values.ciphertexts.swap(0, 1),
+        |claim| claim.request.expiry += 1,
+        |claim| claim.plaintexts[1] += 1,
+        |claim| claim.plaintexts.truncate(1),
         |claim| claim.shares.truncate(8),
         |claim| claim.shares[0] = claim.shares[1].clone(),
         |claim| claim.shares[0].0 = 0,
@@ -76,8 +80,9 @@ fn a_claim_with_anything_wrong_gets_no_signature() {
         |claim| claim.shares.extend_from_within(..),
     ];
     for (number, cheat) in cheats.into_iter().enumerate() {
-        let mut claim = true_claim(&world, &asked);
+        let mut claim = true_claim.clone();
         cheat(&mut claim);
-        assert_eq!(submit(&mut world, &claim), Err(ClaimRefusal::Wrong), "cheat {number}");
+        let refusal = if number < 2 { ClaimRefusal::NotReady } else { ClaimRefusal::Wrong };
+        assert_eq!(submit(&mut world, &claim), Err(refusal), "cheat {number}");
     }
 }

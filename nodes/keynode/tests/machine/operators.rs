@@ -1,363 +1,165 @@
-//! What it takes for a ciphertext to be accepted, and what bad operators can and cannot do about it.
+//! What a gateway must bring for ciphertexts to count as the accepted ones, or for a vote to count as wrong.
 
-use veilpay_keynode::Action;
-use veilpay_keynode::{CheckedVotes, Evidence};
-use veilpay_protocol::wire::MAX_ASK;
-use veilpay_protocol::{Class, Digest, Vote};
+use veilpay_protocol::checkpoint::{ProvedValue, Tree};
+use veilpay_protocol::shares::{Acceptance, Accusation, Refused, ShareAsk, Values};
+use veilpay_protocol::{B256, BatchId, Digest, Event, Network, Vote};
 
-use crate::committee::Conduct;
-use crate::world::{World, ciphertext, handle, handles, request, word};
+use crate::world::{World, ciphertext, grant, handle, handles, identity, true_vote};
 
-fn with_bad(count: usize, conduct: Conduct) -> World {
+const BATCH: BatchId = BatchId(2);
+
+/// The reader may read handles 1 and 3, whose checkpoint is in the ledger's state.
+fn world() -> World {
     let mut world = World::new();
-    world.operators.conduct[..count].fill(conduct);
+    world.commit_final([grant(&[1]), grant(&[3])]);
+    world.recorded.insert(BATCH, batch(0).0);
     world
+}
+
+/// A batch of handles 0 to 4, each with the bytes of the handle that is `shift` above it.
+fn batch(shift: u64) -> (B256, Vec<ProvedValue>) {
+    let bytes = |n| ciphertext(handle(n + shift));
+    let votes: Vec<_> = (0..5).map(|n| Vote { handle: handle(n), digest: Digest::of(&bytes(n)) }).collect();
+    let tree = Tree::new(&votes);
+    let value =
+        |n| ProvedValue { batch: BATCH, path: tree.path(n as usize).concat().into(), ciphertext: bytes(n) };
+    (tree.root(), (0..5).map(value).collect())
+}
+
+fn bring(world: &mut World, asked: &[u64], values: Values) -> Result<(), Refused> {
+    world.ask(&ShareAsk { values, ..world.direct(asked, &[]) }).map(drop)
 }
 
 #[test]
 fn thirteen_votes_accept_nothing_however_often_they_are_cast_and_the_fourteenth_does() {
-    let mut world = with_bad(7, Conduct::Silent);
-    world.commit_final([request(1, &[10])]);
-    world.compute([10]);
-    assert!(!world.is_answered_within(1, 1, 30_000));
-    (0..20).for_each(|operator| world.vote(operator, Class::Covered, &[handle(10)]));
-    assert_eq!(world.outcome_within(word(1), 1_000), None);
-
-    world.restart_operator(3, Conduct::Honest);
-    world.run_ms(100);
-    assert!(world.is_answered(1));
-}
-
-#[test]
-fn thirteen_liars_who_agree_accept_nothing_and_count_again_once_repaired() {
-    let mut world = with_bad(13, Conduct::Lying);
-    world.commit_final([request(1, &[10])]);
-    world.compute([10]);
-    assert!(!world.is_answered_within(1, 1, 30_000));
-
-    (0..13).for_each(|operator| world.restart_operator(operator, Conduct::Honest));
-    world.run_ms(100);
-    assert!(world.is_answered(1));
-}
-
-#[test]
-fn a_handle_is_voted_on_at_once_whether_it_is_computed_before_its_request_or_long_after() {
-    let mut world = with_bad(6, Conduct::Silent);
-    world.compute(0..20);
-    world.submit_final((0..40).map(|n| request(n, &[n])));
-    world.run_ms(100);
-    assert!((0..40).all(|n| world.is_answered(n) == (n < 20)));
-    world.run_ms(60_000);
-    world.compute(20..40);
-    world.run_ms(100);
-    assert!((0..40).all(|n| world.is_answered(n)));
-}
-
-#[test]
-fn each_operator_is_told_of_a_handle_once_however_long_it_waits() {
-    let mut world = World::new();
-    world.submit_final((0..100).map(|n| request(n, &[n])));
-    world.run_ms(60_000);
-    assert_eq!((world.operators.questions, world.log.len()), (100 * 20, 0));
-}
-
-#[test]
-fn an_operator_that_voted_on_an_earlier_stream_is_not_left_holding_a_want() {
-    let mut world = World::new();
-    world.submit_final([request(1, &[10])]);
-    world.run_ms(100);
-    world.vote(0, Class::Covered, &[handle(10)]);
-    world.restart_operator(0, Conduct::Honest);
-    world.run_ms(100);
-    world.reconnect();
-    world.run_ms(100);
-    assert!(world.operators.owing[Class::Covered][&handle(10)].is_empty());
-}
-
-#[test]
-fn a_checkpointed_handle_stays_readable_with_one_honest_operator_left() {
-    let mut world = with_bad(19, Conduct::Silent);
-    world.operators.conduct[..6].fill(Conduct::Lying);
-    world.compute([10, 11, 12]);
-    world.checkpoint();
-    world.compute([13]);
-    world.commit_final([request(1, &[11]), request(2, &[13])]);
-    assert!(world.is_answered_within(1, 1, 60_000));
-    assert!(!world.is_answered_within(2, 1, 60_000), "handle 13 has neither a quorum nor a checkpoint");
-}
-
-#[test]
-fn a_checkpointed_handle_stays_readable_when_liars_outnumber_the_honest() {
-    let mut world = with_bad(13, Conduct::Lying);
-    world.compute([10, 11]);
-    world.checkpoint();
-    world.commit_final([request(1, &[11])]);
-    assert!(world.is_answered_within(1, 1, 60_000));
-}
-
-#[test]
-fn operators_that_serve_wrong_bytes_or_none_cost_time_once_and_are_then_passed_over() {
-    for conduct in [Conduct::Corrupting, Conduct::Hoarding] {
-        let mut world = with_bad(6, conduct);
-        world.commit_final([request(1, &[10])]);
-        world.compute([10]);
-        assert!(world.is_answered_within(1, 1, 2_000));
-        for n in 2..10 {
-            world.run_ms(3_000);
-            world.commit_final([request(n, &[10 + n])]);
-            world.compute([10 + n]);
-            assert!(world.is_answered_within(n, n, 50), "{conduct:?}");
+    for asked in [&[1][..], &[1, 3]] {
+        let (mut world, vote) = (world(), true_vote(&handles(asked)));
+        let mut proofs = world.proofs(0..13, vote);
+        // The same operators in other batches, one who does not sit, and a vote for other values.
+        proofs.extend((0..13).map(|operator| world.sign(operator, vec![vote]).proof(0)));
+        proofs.extend([world.proofs([25], vote), world.proofs([13], true_vote(&handles(&[3])))].concat());
+        for (more, expected) in [(None, Err(Refused::NotAccepted)), (Some(19), Ok(()))] {
+            let evidence = Acceptance::Votes([proofs.clone(), world.proofs(more, vote)].concat());
+            let values = Values { evidence, ..world.values(&handles(asked)) };
+            assert_eq!(bring(&mut world, asked, values), expected);
         }
     }
 }
 
 #[test]
-fn liars_are_named_with_their_own_signatures_whether_they_vote_before_or_after_the_quorum() {
-    let mut world = World::new();
-    (world.operators.conduct[0], world.operators.conduct[19]) = (Conduct::Lying, Conduct::Lying);
-    world.submit_final((0..10).map(|n| request(n, &[n])));
-    world.run_ms(100);
-    world.compute(0..10);
-    world.run_ms(100);
-
-    let wrong_votes = world.node.stats().wrong_votes;
-    assert_eq!((wrong_votes[0], wrong_votes[19], wrong_votes.iter().sum()), (10, 10, 20));
-    assert_eq!(world.evidence().len(), 2 * Evidence::MAX_PER_OPERATOR);
-    for exhibit @ Evidence { operator, handle, accepted, voted, .. } in world.evidence() {
-        assert_eq!(exhibit.voter(&world.network), Some(operator));
-        assert!(accepted == Digest::of(&ciphertext(handle)) && voted != accepted);
-    }
-}
-
-/// The operators that the key node has an exhibit against, if operator 0 lies on a wanted handle before anyone else
-/// has voted, and then tries to hide that.
-fn named_after(hide: fn(&mut World)) -> Vec<usize> {
-    let mut world = with_bad(1, Conduct::Lying);
-    world.submit_final([request(1, &[10])]);
-    world.run_ms(100);
-    world.vote(0, Class::Covered, &Vec::from_iter((10..11).chain(1_000..1_100).map(handle)));
-    world.operators.conduct[0] = Conduct::Honest;
-    hide(&mut world);
-    (1..20).for_each(|operator| world.vote(operator, Class::Covered, &[handle(10)]));
-    world.run_ms(100);
-    assert!(world.is_answered(1));
-    assert!(world.evidence().iter().all(|exhibit| exhibit.voted != exhibit.accepted));
-    world.evidence().iter().map(|exhibit| exhibit.voter(&world.network).unwrap()).collect()
-}
-
-fn bury(world: &mut World) {
-    let others = Vec::from_iter((2_000..).take(MAX_ASK).map(handle));
-    (0..3).for_each(|_| world.vote(0, Class::Covered, &others));
-}
-
-fn take_back(world: &mut World) {
-    world.vote(0, Class::Covered, &[handle(10)]);
-}
-
-#[test]
-fn a_wrong_vote_that_is_buried_under_others_is_kept() {
-    assert_eq!(named_after(bury), [0]);
-}
-
-#[test]
-fn a_wrong_vote_that_is_taken_back_before_the_quorum_forms_is_kept() {
-    assert_eq!(named_after(take_back), [0]);
-    assert_eq!(named_after(|world| [take_back, bury, take_back].iter().for_each(|hide| hide(world))), [0]);
-}
-
-/// Operator 0 has lied on 40,960 wanted handles, from 100,000 on, that nobody has computed yet.
-fn with_backlog_of_lies() -> World {
-    let mut world = with_bad(1, Conduct::Lying);
-    let backlog = Vec::from_iter((100_000..).take(10 * MAX_ASK));
-    world.submit_final(backlog.chunks(32).map(|asked| request(asked[0], asked)));
-    world.run_ms(1_000);
-    assert_eq!(world.node.stats().waiting_handles, backlog.len());
-    backlog.chunks(MAX_ASK).for_each(|batch| world.vote(0, Class::Covered, &handles(batch)));
-    world
-}
-
-#[test]
-fn a_liar_has_only_so_many_votes_kept_however_long_the_backlog_and_the_first_still_names_it() {
-    let mut world = with_backlog_of_lies();
-    assert_eq!(world.node.stats().doubtful_votes, 8 * MAX_ASK);
-    (1..20).for_each(|operator| world.vote(operator, Class::Covered, &[handle(100_000)]));
-    world.run_ms(10);
-    assert!(world.evidence().iter().map(|exhibit| exhibit.voter(&world.network)).eq([Some(0)]));
-    assert_eq!(world.node.stats().doubtful_votes, 8 * MAX_ASK - 1);
-    world.reconnect();
-    world.run_ms(10);
-    assert_eq!(world.node.stats().doubtful_votes, 0, "nobody wants those handles any more");
-}
-
-#[test]
-fn votes_count_at_once_though_their_operators_have_no_room_for_more_in_doubt() {
-    let mut world = with_backlog_of_lies();
-    let backlog = handles(&Vec::from_iter((100_001..).take(9 * MAX_ASK)));
-    for operator in 1..=6 {
-        backlog.chunks(MAX_ASK).for_each(|batch| world.vote(operator, Class::Covered, batch));
-    }
-    assert_eq!(world.node.stats().doubtful_votes, 7 * 8 * MAX_ASK);
-    world.vote(0, Class::Covered, &[handle(100_000)]);
-    (1..=13).for_each(|operator| world.vote(operator, Class::Covered, &[handle(100_000)]));
-    assert_eq!(world.node.stats().wrong_votes[0], 0, "thirteen have decided it");
-    world.vote(14, Class::Covered, &[handle(100_000)]);
-    assert_eq!(world.node.stats().wrong_votes[..7], [1, 0, 0, 0, 0, 0, 0]);
-}
-
-/// Known issue: buried-vote
-#[test]
-#[should_panic(expected = "the wrong vote left no exhibit")]
-fn a_wrong_vote_is_kept_while_its_operator_has_no_room_for_more_in_doubt() {
-    let mut world = with_backlog_of_lies();
-    world.submit_final([request(1, &[10])]);
-    world.run_ms(100);
-    world.vote(0, Class::Covered, &[handle(10)]);
-    bury(&mut world);
-    (1..20).for_each(|operator| world.vote(operator, Class::Covered, &[handle(10)]));
-    world.run_ms(10);
-    assert_eq!(world.node.stats().wrong_votes[0], 1);
-    assert!(!world.evidence().is_empty(), "the wrong vote left no exhibit");
-}
-
-#[test]
-fn a_wrong_vote_can_be_shown_wherever_it_stands_in_its_batch_and_shows_no_other() {
-    for (size, at) in (1..20).flat_map(|size| (0..size).map(move |at| (size, at))) {
-        let mut world = with_bad(1, Conduct::Lying);
-        world.submit_final([request(1, &[at])]);
-        world.vote(0, Class::Covered, &Vec::from_iter((0..size).map(handle)));
-        (1..20).for_each(|operator| world.vote(operator, Class::Covered, &[handle(at)]));
-        world.run_ms(10);
-        let exhibit = world.evidence().remove(0);
-        assert_eq!(exhibit.voter(&world.network), Some(0), "vote {at} of {size}");
-        assert_eq!(Evidence { voted: exhibit.accepted, ..exhibit }.voter(&world.network), None);
-    }
-}
-
-#[test]
-fn liars_who_are_more_than_may_be_bad_are_named_too() {
-    let mut world = with_bad(13, Conduct::Lying);
-    world.compute([10]);
-    world.checkpoint();
-    world.commit_final([request(1, &[10])]);
-    assert!(world.is_answered_within(1, 1, 60_000));
-    assert!(world.evidence().iter().map(|exhibit| exhibit.voter(&world.network)).eq((0..13).map(Some)));
-}
-
-#[test]
-fn a_batch_counts_only_from_its_signer_untouched_and_of_bounded_size() {
-    let world = World::new();
-    let vote = Vote { handle: handle(1), digest: Digest::of(b"right") };
-    let check = |operator, batch| CheckedVotes::check(&world.network, operator, batch).is_some();
-    let mut batch = world.sign(3, vec![vote]);
-    assert!(check(3, batch.clone()));
-    assert!(!check(4, batch.clone()));
-    batch.votes[0].digest = Digest::of(b"wrong");
-    assert!(!check(3, batch));
-    assert!(!check(3, world.sign(3, vec![vote; MAX_ASK + 1])));
-}
-
-#[test]
-fn operators_that_reply_at_once_with_other_handles_do_not_stay_the_first_to_be_asked() {
-    let mut world = with_bad(6, Conduct::Evasive);
-    world.compute(0..20);
-    world.commit_final((0..20).map(|n| request(n, &[n])));
-    let wait_ms = |n| {
-        let start_ms = world.now_ms;
-        assert!(world.is_answered_within(n, 1, 1_000));
-        world.now_ms - start_ms
+fn votes_on_one_list_accept_no_other_bytes_order_or_part_of_it() {
+    let mut world = world();
+    let [both, first, other] = [&[1, 3][..], &[1], &[2]].map(|asked| world.values(&handles(asked)));
+    let with = |ciphertexts: &[u64], from: &Values| Values {
+        ciphertexts: handles(ciphertexts).into_iter().map(ciphertext).collect(),
+        evidence: from.evidence.clone(),
     };
-    let waits_ms: Vec<_> = (0..20).map(wait_ms).collect();
-    assert!(waits_ms[1..].iter().all(|&wait_ms| wait_ms < 100), "{waits_ms:?}");
+    for (asked, values) in [
+        (&[1][..], with(&[2], &other)),
+        (&[1], with(&[2], &first)),
+        (&[1], with(&[1], &both)),
+        (&[1], with(&[1, 3], &both)),
+        (&[1, 3], with(&[1], &first)),
+        (&[1, 3], with(&[1, 2], &both)),
+        (&[1, 3], with(&[3, 1], &both)),
+        (&[3, 1], with(&[1, 3], &both)),
+        (&[1], Values::listed(first.ciphertexts.clone())),
+    ] {
+        assert_eq!(bring(&mut world, asked, values), Err(Refused::NotAccepted));
+    }
 }
 
 #[test]
-fn checkpointed_handles_stay_readable_while_many_statements_wait_for_the_quorum() {
-    const STATEMENTS: usize = 1_500;
-    const HANDLES_PER_STATEMENT: usize = 13;
-    let mut world = with_bad(7, Conduct::Silent);
-    let old: Vec<u64> = (0..256).step_by(8).collect();
-    world.compute(old.clone());
-    world.checkpoint();
-
-    // The thirteen that are left compute a pay run, and its workers ask for their statements.
-    let new: Vec<u64> = (1_000..).take(STATEMENTS * HANDLES_PER_STATEMENT).collect();
-    world.compute(new.clone());
-    world.submit_final(new.chunks(HANDLES_PER_STATEMENT).map(|statement| request(statement[0], statement)));
-    world.submit_final(old.iter().map(|&n| request(n, &[n])));
-    world.run_ms(120_000);
-
-    assert_eq!(world.node.stats().shed, 0);
-    let waiting = old.iter().filter(|&&n| !world.is_answered(n)).count();
-    assert_eq!(waiting, 0, "so many of {} old values still wait after two minutes", old.len());
+fn a_vote_counts_no_more_once_its_operator_has_lost_its_seat() {
+    let mut world = world();
+    let ask = world.direct(&[1], &[]);
+    assert!(world.ask(&ask).is_ok());
+    let mut next = Network::clone(&world.network);
+    next.operators[0].address = identity(50).address();
+    world.network = next.into();
+    assert_eq!(world.ask(&ask), Err(Refused::NotAccepted));
 }
 
 #[test]
-fn an_operator_that_never_finishes_its_proofs_is_not_asked_for_more() {
-    let mut world = with_bad(7, Conduct::Silent);
-    world.compute(0..200);
-    world.submit_final((0..200).map(|n| request(n, &[n])));
-    world.run_ms(500);
+fn a_value_with_a_true_path_needs_no_operator_and_its_root_is_looked_up_once_unless_its_event_was_seen() {
+    for has_seen_it in [false, true] {
+        let (mut world, (root, values)) = (world(), batch(0));
+        world.commit(has_seen_it.then_some(Event::Recorded { batch: BATCH, root }));
+        let proved = |asked: &[usize]| Values::proved(asked.iter().map(|&at| values[at].clone()).collect());
+        assert!((0..2).all(|_| bring(&mut world, &[1, 3], proved(&[1, 3])).is_ok()));
+        assert_eq!(world.roots_asked, usize::from(!has_seen_it));
+        assert_eq!(bring(&mut world, &[2], proved(&[2])), Err(Refused::NotAllowed));
+    }
+}
 
-    let mut calls = [0; 20];
-    for action in (1..120).flat_map(|second| world.node.poll(second * 1_000)) {
-        if let Action::AskProofs { operator, .. } = action {
-            calls[operator] += 1;
+/// The first of them would open a value that the reader may not read.
+#[test]
+fn whatever_else_a_gateway_brings_for_a_path_is_refused() {
+    let (truth, forged) = (batch(0).1, batch(1).1);
+    for value in [
+        truth[2].clone(),
+        ProvedValue { ciphertext: truth[2].ciphertext.clone(), ..truth[1].clone() },
+        forged[1].clone(),
+        ProvedValue { batch: BatchId(4), ..forged[1].clone() },
+        ProvedValue { path: vec![0; 31].into(), ..forged[1].clone() },
+        ProvedValue { path: vec![0; 32 << 10].into(), ..forged[1].clone() },
+    ] {
+        let mut world = world();
+        // The second time, the root is known.
+        for _ in 0..2 {
+            let beside = Values::proved(vec![truth[3].clone(), value.clone()]);
+            assert_eq!(bring(&mut world, &[3, 1], beside), Err(Refused::NotAccepted));
+            assert_eq!(
+                bring(&mut world, &[1], Values::proved(vec![value.clone()])),
+                Err(Refused::NotAccepted)
+            );
         }
     }
-    assert_eq!(calls.iter().max(), Some(&1), "{calls:?}");
+    let mut short = Values::proved(vec![truth[3].clone()]);
+    short.ciphertexts.push(truth[2].ciphertext.clone());
+    assert_eq!(bring(&mut world(), &[3, 1], short), Err(Refused::NotAccepted));
 }
 
 #[test]
-fn an_operator_earns_time_only_with_its_first_right_vote_and_with_bytes_that_were_lacking() {
-    let mut world = with_bad(1, Conduct::Lying);
-    for _ in 0..3 {
-        (0..20).for_each(|operator| world.vote(operator, Class::Covered, &[handle(10)]));
-        (1..7).for_each(|operator| world.vote(operator, Class::Covered, &[handle(11)]));
+fn a_wrong_vote_that_a_gateway_shows_is_evidence_once_however_often_it_is_shown() {
+    let (mut world, voted) = (world(), Digest::of(b"wrong"));
+    let lies = [(7, handles(&[1, 3])), (8, handles(&[1]))].map(|(liar, handles)| {
+        let proof = world.proofs([liar], Vote { digest: voted, ..true_vote(&handles) }).remove(0);
+        let values =
+            if liar == 7 { world.values(&handles) } else { Values::proved(vec![batch(0).1.remove(1)]) };
+        Accusation { handles, values, voted, proof }
+    });
+    for _ in 0..2 {
+        world.hear(0, &[], &lies).evidence().for_each(|it| world.tally.on_accusation(it));
     }
-    world.submit_final([request(1, &[10])]);
-    for (operator, sent) in [(0, 11), (1, 10), (1, 10), (2, 10)] {
-        let reply = vec![(handle(10), crate::world::ciphertext(handle(sent)))];
-        world.node.on_ciphertexts(operator, Class::Covered, reply, world.now_ms);
-    }
-    let useful = [0, 1, 2, 19].map(|operator| world.node.take_useful(operator, Class::Covered));
-    assert_eq!(useful.map(|it| (it.votes, it.ciphertexts)), [(0, 0), (1, 1), (1, 0), (1, 0)]);
+    let evidence = world.tally.take_evidence();
+    let shown: Vec<_> =
+        evidence.iter().map(|it| (it.voter(&world.network), it.list.clone(), it.accepted)).collect();
+    let [of_list, of_one] = lies.each_ref().map(|it| true_vote(&it.handles).digest);
+    assert_eq!(shown, [(Some(7), handles(&[1, 3]), of_list), (Some(8), Vec::new(), of_one)]);
+    assert_eq!(world.tally.wrong_votes()[6..10], [0, 1, 1, 0]);
 }
 
 #[test]
-fn after_a_spell_of_slow_fetches_one_that_fails_is_tried_elsewhere_within_seconds() {
-    let mut world = World::new();
-    // Asks for a listed handle, and says which operator its bytes are fetched from.
-    let fetch = |world: &mut World, number| {
-        (0..20).for_each(|operator| world.vote(operator, Class::Covered, &[handle(number)]));
-        world.submit_final([request(number, &[number])]);
-        world.node.poll(world.now_ms);
-        let mut message = |operator| world.node.next_message(operator, Class::Covered, world.now_ms);
-        (0..20).find(|&operator| message(operator).is_some_and(|it| !it.fetch.is_empty())).unwrap()
-    };
-    for number in 100..200 {
-        let operator = fetch(&mut world, number);
-        world.now_ms += 100_000;
-        let reply = vec![(handle(number), crate::world::ciphertext(handle(number)))];
-        world.node.on_ciphertexts(operator, Class::Covered, reply, world.now_ms);
-        world.run_ms(10);
-    }
-    let operator = fetch(&mut world, 10);
-    world.node.on_ciphertexts(operator, Class::Covered, Vec::new(), world.now_ms);
-    world.compute([10]);
-    world.run_ms(2_100);
-    assert!(world.is_answered(10));
-}
-
-#[test]
-fn a_want_that_crosses_its_ciphertext_is_answered_and_leaves_no_search_behind() {
-    let mut world = World::new();
-    (0..14).for_each(|operator| world.vote(operator, Class::Covered, &[handle(10)]));
-    world.submit_final([request(1, &[10])]);
-    let reply = vec![(handle(10), crate::world::ciphertext(handle(10)))];
-    world.node.on_ciphertexts(0, Class::Covered, reply, world.now_ms);
-    // The pool has not heard of the ciphertext yet, and no operator will send it again.
-    world.submit_final([request(2, &[10])]);
-    world.run_ms(100);
-    assert!(world.is_answered(1) && world.is_answered(2));
-    assert_eq!(world.node.stats().waiting_handles, 0);
+fn a_gateway_cannot_frame_an_honest_operator_even_with_thirteen_liars() {
+    let (mut world, asked) = (world(), handles(&[1]));
+    let (honest, forged) = (true_vote(&asked), ciphertext(handle(2)));
+    let lie = Vote { digest: Digest::of(&forged), ..honest };
+    let (proof, of_another) = (world.proofs([19], honest).remove(0), true_vote(&handles(&[2])));
+    let accuse = |values, voted| Accusation { handles: asked.clone(), values, voted, proof: proof.clone() };
+    let by_votes =
+        Values { ciphertexts: vec![forged.clone()], evidence: Acceptance::Votes(world.proofs(0..13, lie)) };
+    let accusations = [
+        accuse(world.values(&asked), honest.digest),
+        accuse(world.values(&asked), lie.digest),
+        accuse(by_votes, honest.digest),
+        accuse(Values::listed(vec![forged]), honest.digest),
+        accuse(Values::proved(vec![batch(1).1.remove(1)]), honest.digest),
+        accuse(world.values(&handles(&[2])), honest.digest),
+        Accusation {
+            proof: world.proofs([19], of_another).remove(0),
+            ..accuse(world.values(&asked), of_another.digest)
+        },
+    ];
+    assert_eq!(world.hear(0, &[], &accusations).evidence().count(), 0);
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use alloy_primitives::map::HashMap;
 use bytes::Bytes;
 use veilpay_cipher::{Ciphertext, Error, InputContext, InputKey, PublicKeys, Working};
-use veilpay_protocol::{Handle, Input, Operation};
+use veilpay_protocol::{Address, Handle, Operation};
 use veilpay_scheduler::{Computed, Job};
 
 use super::{InputRules, decoded::Decoded};
@@ -49,8 +49,12 @@ impl Evaluator {
         }
         for step in &job.steps {
             let value_of = |operand| values.get(operand).ok_or(Error::Malformed("job"));
-            let value = match &step.operation {
-                Operation::Input(_) => inputs[&step.result].clone().into(),
+            let value: Working = match &step.operation {
+                Operation::Input(_) | Operation::Verdict(_) => inputs[&step.result].clone().into(),
+                Operation::BatchedInput(verdict, ciphertext) => match value_of(verdict)?.is_plain_zero() {
+                    true => Ciphertext::from_bytes(ciphertext)?.into(),
+                    false => Ciphertext::zero(step.result.limbs()).into(),
+                },
                 Operation::Constant(value) => Ciphertext::constant(*value).into(),
                 Operation::Add(a, b) => value_of(a)?.add(value_of(b)?),
                 Operation::Sub(a, b) => value_of(a)?.sub(value_of(b)?),
@@ -58,7 +62,8 @@ impl Evaluator {
                 Operation::Mul(a, factor) => value_of(a)?.mul(*factor),
                 Operation::Fold(a) => value_of(a)?.fold(),
             };
-            values.insert(step.result, in_best_form(step.result, Arc::new(value)));
+            values
+                .insert(step.result, in_best_form(step.result, Arc::new(value.widened(step.result.limbs()))));
         }
 
         let made: Vec<&Working> = job.steps.iter().map(|step| &*values[&step.result]).collect();
@@ -72,16 +77,20 @@ impl Evaluator {
         Ok(results)
     }
 
-    /// An input whose proof fails is zero, on every operator alike.
+    /// The results of the steps that check a proof. An input whose proof fails is zero, on every operator alike.
     fn admit(&mut self, jobs: &[&Job], rules: &InputRules) -> Result<HashMap<Handle, Ciphertext>, Error> {
-        let (mut handles, mut inputs) = (Vec::new(), Vec::new());
+        let (mut handles, mut inputs, mut batches) = (Vec::new(), Vec::new(), Vec::new());
         for step in jobs.iter().flat_map(|job| &job.steps) {
-            if let Operation::Input(input) = &step.operation {
-                handles.push(step.result);
-                inputs.push((&input.bytes[..], input.limbs, context_of(input, rules)));
+            match &step.operation {
+                Operation::Input(input) => {
+                    handles.push(step.result);
+                    inputs.push((&input.bytes[..], input.limbs, context_of(input.app, input.sender, rules)));
+                }
+                Operation::Verdict(batch) => batches.push((step.result, batch)),
+                _ => {}
             }
         }
-        if inputs.is_empty() {
+        if inputs.is_empty() && batches.is_empty() {
             return Ok(HashMap::default());
         }
         let key = match &mut self.key {
@@ -94,15 +103,20 @@ impl Evaluator {
         let verdicts = key.verify_all(&inputs).into_iter().zip(&inputs);
         let values =
             verdicts.map(|(verdict, &(_, limbs, _))| verdict.unwrap_or_else(|_| Ciphertext::zero(limbs)));
-        Ok(handles.into_iter().zip(values).collect())
+        let judged = batches.into_iter().map(|(handle, batch)| {
+            let verdict =
+                key.verify_batch(&batch.bytes, &batch.widths, &context_of(batch.app, batch.sender, rules));
+            (handle, Ciphertext::constant(verdict.is_err().into()))
+        });
+        Ok(handles.into_iter().zip(values).chain(judged).collect())
     }
 }
 
-fn context_of(input: &Input, rules: &InputRules) -> InputContext {
+fn context_of(app: Address, sender: Address, rules: &InputRules) -> InputContext {
     InputContext {
         chain_id: rules.chain_id,
         executor: rules.executor.into(),
-        app: input.app.into(),
-        sender: input.sender.into(),
+        app: app.into(),
+        sender: sender.into(),
     }
 }

@@ -108,7 +108,8 @@ impl Lead {
         let passed = (now - before).min(HEARTBEAT_EVERY);
         (self.silence, self.unfit_for) = (self.silence + passed, self.unfit_for + passed);
         if !self.leads && self.silence >= TAKE_OVER_AFTER {
-            (self.leads, self.own.takeovers) = (true, self.own.takeovers + 1);
+            // The claim holds before it is published, or a leader that wakes just now would get the lead back.
+            (self.leads, self.has_claimed, self.own.takeovers) = (true, true, self.own.takeovers + 1);
         }
     }
 }
@@ -188,6 +189,20 @@ mod tests {
         let (all, now) = (&mut [2, 1].map(Lead::new), &mut Instant::now());
         play(all, &[0], now);
         assert_eq!(play_with(all, &[0, 1], now, |process, it| (process == 1).then_some(it)), [false, true]);
+    }
+
+    #[test]
+    fn a_standby_that_has_just_taken_over_keeps_the_lead_from_a_leader_that_wakes() {
+        let (all, now) = (&mut [2, 1].map(Lead::new), &mut Instant::now());
+        assert_eq!(play(all, &[0, 1], now), [true, false]);
+        let [sleeper, standby] = all;
+        while !standby.leads() {
+            assert_eq!(standby.claim(Progress::default()), None);
+            *now += HEARTBEAT_EVERY;
+            standby.on_worker(*now);
+        }
+        standby.on_claim(sleeper.claim(Progress::default()).unwrap());
+        assert!(standby.leads());
     }
 
     #[test]

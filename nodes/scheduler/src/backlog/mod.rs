@@ -23,7 +23,7 @@ use veilpay_protocol::{Address, B256, Block, Handle, Program, ProgramId, Tier};
 use self::{batch::Batch, rotation::Rotation};
 use crate::{
     Archive, Home, Record,
-    archive::{BACKLOG, PROGRAMS, StoredBatch},
+    archive::{BACKLOG, FIRST_EXECUTORS, PROGRAMS, StoredBatch},
     graph::node_bytes,
 };
 
@@ -83,7 +83,10 @@ impl Backlog {
     pub fn new(archive: &impl Archive, finalized: u64, window_bytes: u64) -> io::Result<Self> {
         let mut batches = BTreeMap::new();
         for block in BACKLOG.keys(archive)?.into_iter().filter(|&block| block <= finalized) {
-            batches.insert(block, Batch::new(BACKLOG.require(archive, block)?));
+            batches.insert(
+                block,
+                Batch::new(BACKLOG.require(archive, block)?, FIRST_EXECUTORS.get(archive, block)?),
+            );
         }
         let first = ProgramId { block: 0, index: 0 };
         let those =
@@ -117,15 +120,18 @@ impl Backlog {
         if operations == 0 {
             return;
         }
-        let mut stored = StoredBatch { block: block.id(), programs: 0, operations, recorded_root: None };
-        for program in block.programs().filter(|program| program.tier() == Tier::BestEffort) {
-            let id = ProgramId { block: block.number, index: stored.programs };
+        let ids = || block.programs().filter_map(|program| program.id);
+        let (programs, firsts) =
+            (ids().count() as u32, ids().filter(|id| !id.is_of_second_executor()).count() as u32);
+        let stored = StoredBatch { block: block.id(), programs, operations, recorded_root: None };
+        let batch = Batch::new(stored, (firsts < programs).then_some(firsts));
+        for (id, program) in batch.programs_from(0).zip(block.programs_of(Tier::BestEffort)) {
             PROGRAMS.put(archive, id, program);
             self.rotation.push(program.app, id);
-            stored.programs += 1;
         }
+        batch.first_executors.inspect(|firsts| FIRST_EXECUTORS.put(archive, block.number, firsts));
         BACKLOG.put(archive, block.number, &stored);
-        self.batches.insert(block.number, Batch::new(stored));
+        self.batches.insert(block.number, batch);
         self.operations += operations;
     }
 
@@ -309,8 +315,8 @@ impl Backlog {
     /// The programs of this block that are not finished, and the handles of those that are in the window.
     pub fn unfinished(&self, block: u64) -> Vec<(ProgramId, Option<Vec<Handle>>)> {
         let batch = &self.batches[&block];
-        let ids = (0..batch.stored.programs).map(|index| ProgramId { block, index });
-        let with_handles = ids.map(|id| (id, self.running.get(&id).map(|it| it.results.clone())));
+        let with_handles =
+            batch.programs_from(0).map(|id| (id, self.running.get(&id).map(|it| it.results.clone())));
         with_handles.filter(|(id, handles)| Option::is_some(handles) || !batch.is_started(id.index)).collect()
     }
 
@@ -333,6 +339,7 @@ impl Backlog {
         let Some(record) = batch.record.filter(|it| it.holder <= self.finalized) else { return };
         if batch.is_packed {
             BACKLOG.remove(archive, block);
+            batch.first_executors.inspect(|_| FIRST_EXECUTORS.remove(archive, block));
             self.batches.remove(&block);
             self.recorded.remove(&block);
         } else if batch.stored.recorded_root.replace(record.root).is_none() {
@@ -343,9 +350,7 @@ impl Backlog {
     fn waiting_from(&self, from: ProgramId) -> Option<ProgramId> {
         self.batches.range(from.block..).find_map(|(&block, batch)| {
             let first = if block == from.block { from.index } else { 0 };
-            (first..batch.stored.programs)
-                .find(|&index| !batch.is_started(index))
-                .map(|index| ProgramId { block, index })
+            batch.programs_from(first).find(|id| !batch.is_started(id.index))
         })
     }
 

@@ -30,7 +30,7 @@ impl<A: Archive> Engine<A> {
         self.demand_of(Askers::Readers, handles);
     }
 
-    /// The same for handles whose votes so few key nodes lack that all may be bad. These may be payslips that were served
+    /// The same for what gateways want beyond their allowance for old marks. These may be payslips that were served
     /// long ago, so they join the others at a pace. Give it again after their block has been taken in.
     pub fn demand_for_stragglers(&mut self, handles: &[Handle]) {
         self.demand_of(Askers::Stragglers, handles);

@@ -255,11 +255,14 @@ impl<A: Archive> Engine<A> {
                 HandleState::Computed { block, digest: Digest::of(&row.ciphertext), rejected: row.rejected }
             }
             _ if let Some(page) = self.shelf.page_of(handle) => HandleState::Waiting { block: page.block() },
-            _ if self.backlog.operations() > 0 || self.blocks.holds_best_effort() => {
-                HandleState::Undetermined
-            }
+            _ if self.may_hold_best_effort() => HandleState::Undetermined,
             _ => HandleState::Unknown,
         })
+    }
+
+    /// Whether any best-effort operation may wait in its block or on disk.
+    fn may_hold_best_effort(&self) -> bool {
+        self.backlog.operations() > 0 || self.blocks.holds_best_effort()
     }
 
     /// Whether this block is on the chain and may yet pack its loose values. Those of any other home are left over: it was

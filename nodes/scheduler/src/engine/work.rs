@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BinaryHeap, io};
 
-use veilpay_protocol::Handle;
+use veilpay_protocol::{Computation, Handle};
 
 use super::{Engine, paging::PAGES_PER_CALL};
 use crate::{
@@ -30,11 +30,13 @@ struct Draft {
     tasks: Vec<Steps>,
     steps: usize,
     work_us: u64,
+    /// It has a verdict, which would hold up a whole table for as long as the rest of its job took.
+    is_closed: bool,
 }
 
 impl Draft {
     fn has_room(&self, limit_us: u64) -> bool {
-        self.work_us < limit_us && self.steps < MAX_STEPS
+        !self.is_closed && self.work_us < limit_us && self.steps < MAX_STEPS
     }
 
     /// Its last step may go beyond the limit.
@@ -137,6 +139,7 @@ impl<A: Archive> Engine<A> {
                 candidates.extend(urgent.map(|next| Reverse((is_serial(next), next.position, dependent))));
             }
             draft.tasks.push(node.steps.clone());
+            draft.is_closed = node.is_verdict();
             (draft.steps, draft.work_us) = (draft.steps + node.steps.len(), draft.work_us + node.work_us);
             self.graph.get_mut(id).expect("it was just there").job = job;
         }
@@ -164,10 +167,35 @@ impl<A: Archive> Engine<A> {
         }
     }
 
-    /// Ends a job whose operand the archive lacks. That is an error, unless a reorganization has taken the job's work away.
+    /// Ends a job whose operand the archive lacks. That is an error, unless a reorganization has taken the job's work
+    /// away, or the operand may be best-effort work that a second executor knew nothing of.
     pub fn cannot_load(&mut self, job: JobId, operand: Handle) -> io::Result<()> {
+        let tasks = self.jobs.get(&job).cloned().unwrap_or_default();
         self.finish(job, Vec::new());
-        if job <= self.last_job_before_revert { Ok(()) } else { Err(lost(operand)) }
+        let may_come = |engine: &Self| engine.may_hold_best_effort() || engine.graph.is_pending(operand);
+        if job <= self.last_job_before_revert {
+            Ok(())
+        } else if self.policy.has_two_executors && (may_come(self) || self.archive.row(operand)?.is_some()) {
+            tasks.iter().flat_map(|steps| steps.iter()).try_for_each(|step| self.wait_for_operands(step))
+        } else {
+            Err(lost(operand))
+        }
+    }
+
+    /// Nobody has paid for what is missing, so it is not hurried.
+    fn wait_for_operands(&mut self, step: &Computation) -> io::Result<()> {
+        for operand in step.operation.operands().filter(|it| it.table().is_none() && !is_partial_sum(*it)) {
+            let Some((id, node)) = self.graph.maker(step.result) else { break };
+            let is_waited_for = self
+                .graph
+                .behind(&node.needs)
+                .chain([(id, node)])
+                .any(|(_, it)| it.results().any(|it| it == operand));
+            if !is_waited_for && self.archive.row(operand)?.is_none() {
+                self.graph.wait_for(id, operand);
+            }
+        }
+        Ok(())
     }
 
     /// Takes in results of one of this operator's own workers, however late they come. Returns those for which it has no

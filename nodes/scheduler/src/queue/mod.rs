@@ -39,7 +39,7 @@ const MAX_TAKEN_OVER: usize = 64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Askers {
     Readers,
-    /// Only so few key nodes that all may be bad.
+    /// Only gateways that have used up their allowance for old marks.
     Stragglers,
 }
 

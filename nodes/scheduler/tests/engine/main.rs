@@ -13,5 +13,6 @@ mod rushes;
 mod shortcuts;
 mod stragglers;
 mod subscriptions;
+mod tables;
 mod tangles;
 mod tasks;

@@ -9,7 +9,7 @@ use std::{
 use alloy_primitives::keccak256;
 use veilpay_protocol::{
     Address, B256, BatchId, Block, ChainUpdate, Computation, Event, Handle, Operation, PermanentGrant,
-    Program, ProgramId, Requested, Tier,
+    Program, ProgramId, Requested, Tier, table::RanTable,
 };
 use veilpay_scheduler::{
     Admission, Archive, Capacity, CatchUp, CompleteBatch, Computed, Costs, Engine, Job, MemoryArchive,
@@ -93,6 +93,24 @@ impl Rig {
         };
         self.events.push(Event::Program(program.clone()));
         program
+    }
+
+    /// Puts a table of a second executor into the next block. It builds on that executor's programs alone.
+    pub fn run_table(&mut self, mut table: RanTable) {
+        let (block, program) = (self.chain.len() as u64 + 1, &mut table.program);
+        let earlier =
+            self.events.iter().filter(|it| matches!(it, Event::Table(ran) if ran.program.id.is_some()));
+        let index = ProgramId::SECOND_EXECUTOR + earlier.count() as u32;
+        program.id = (self.tier == Tier::BestEffort).then_some(ProgramId { block, index });
+        let operands = program.computations.iter().flat_map(|it| it.operation.operands());
+        let origins = operands.filter_map(|it| self.origins.get(&it).copied());
+        program.builds_on =
+            BTreeSet::from_iter(origins.filter(|id| id.is_of_second_executor())).into_iter().collect();
+        for Computation { result, operation } in &program.computations {
+            self.truth.insert(*result, plain::evaluate(operation, &self.truth));
+            self.origins.extend(program.id.map(|id| (*result, id)));
+        }
+        self.events.push(Event::Table(table));
     }
 
     /// A handle that nothing has emitted before.
@@ -286,7 +304,7 @@ impl Rig {
     }
 
     pub fn next_job(&mut self) -> Option<Job> {
-        self.engine.next_job().unwrap().map(|job| job.load(self.engine.archive()).unwrap().unwrap())
+        plain::next_job(&mut self.engine)
     }
 
     pub fn finish(&mut self, job: Job) {

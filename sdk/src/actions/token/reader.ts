@@ -2,13 +2,14 @@
 
 import { type Account, type Address, type Hash, type Hex, isAddressEqual, zeroHash } from 'viem'
 import { readContract } from 'viem/actions'
-import { executorAbi, tokenAbi } from '../../artifacts.ts'
+import { tokenAbi } from '../../artifacts.ts'
 import { getNewestBlock, readNewest, untilFound } from '../../blocks.ts'
 import type { Context } from '../../context.ts'
 import { TokenRefusedError, TransactionFailedError } from '../../errors.ts'
 import { untilHeadIsFinal } from '../../finality.ts'
 import type { Wait, WaitOptions } from '../../gateway/wait.ts'
 import type { Handle } from '../../handle.ts'
+import { newestExecutor } from '../../platform.ts'
 import { CREDITS_PER_CALL, readPending } from '../credits.ts'
 import { hasKey } from '../recipient.ts'
 import type { Relay } from '../relayed.ts'
@@ -61,7 +62,7 @@ async function lackingCalls(
   const named = await readContract(ledger, { ...token, functionName: 'readerOf', args: [owner] })
   if (!isAddressEqual(named, reader.address)) return [['setReader', [reader.address]]]
 
-  const executor = { address: network.contracts.executor, abi: executorAbi, blockHash }
+  const executor = await newestExecutor(ledger, network, { blockHash })
   const isHidden = async (handle: Handle) =>
     handle !== zeroHash &&
     !(await readContract(ledger, { ...executor, functionName: 'canRead', args: [handle, named] }))

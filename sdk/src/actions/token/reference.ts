@@ -14,13 +14,14 @@ import {
   zeroHash,
 } from 'viem'
 import { readContract } from 'viem/actions'
-import { executorAbi, tokenAbi } from '../../artifacts.ts'
+import { tokenAbi } from '../../artifacts.ts'
 import { getNewestBlock, untilFound } from '../../blocks.ts'
 import type { Context } from '../../context.ts'
 import { untilHeadIsFinal } from '../../finality.ts'
 import type { Wait } from '../../gateway/wait.ts'
 import { type Handle, MAX_LIMBS } from '../../handle.ts'
 import { at } from '../../lists.ts'
+import { newestExecutor } from '../../platform.ts'
 import { depositByAnother } from '../deposits.ts'
 import { encryptInput } from '../encryptInput.ts'
 import { open } from './balance.ts'
@@ -69,7 +70,7 @@ export async function findKey(
   )
   const hasOwn = own[0] !== zeroHash
   if (hasOwn && order.keyedBy === 'firm') {
-    const executor = { address: network.contracts.executor, abi: executorAbi, blockHash }
+    const executor = await read(() => newestExecutor(ledger, network, { blockHash }))
     const args = [own[0], order.reader?.address ?? owner] as const
     // Another officer has given the firm its secret.
     if (!(await read(() => readContract(ledger, { ...executor, functionName: 'canRead', args })))) {

@@ -12,7 +12,7 @@ import { TokenRefusedError, UnverifiedAppError } from '../../errors.ts'
 import { untilHeadIsFinal } from '../../finality.ts'
 import { type AsOf, getAsOf, untilCaughtUp } from '../../freshness.ts'
 import type { Wait } from '../../gateway/wait.ts'
-import { codeHashOf, codeName } from '../../platform.ts'
+import { codeHashOf, codeName, executorsOf, newestContracts } from '../../platform.ts'
 import { isRevert } from '../../verdict.ts'
 import { type App, deployApp, verifyApp } from '../apps.ts'
 import { requestQuota } from '../quotas.ts'
@@ -63,13 +63,18 @@ export async function untilItIsFinal(
 }
 
 /** Fails while the network runs an earlier release's code, which is only read. */
-export async function checkVersion({ ledger }: Context, { address }: Token) {
+export async function checkVersion({ ledger, network }: Context, { address }: Token) {
   const version = await readNewest(ledger, 'finalized', (block) =>
     readContract(ledger, { address, abi: tokenAbi, functionName: 'codeVersion', ...block }),
   ).catch((error: unknown) => (isRevert(error) ? 0n : Promise.reject(error)))
   if (version < CODE_VERSION)
     throw new TokenRefusedError(
       "this network runs an earlier release's contracts, which this SDK only reads. Its key nodes upgrade them with `veilpay network deploy-code` and `veilpay committee release`. Until then, use the earlier SDK",
+    )
+  const newest = await readNewest(ledger, 'finalized', (at) => newestContracts(ledger, network, at))
+  if (newest.executor !== executorsOf(network).at(-1))
+    throw new TokenRefusedError(
+      "this network's release is not complete: too few of its operators run this release's program. Try again once they do",
     )
 }
 

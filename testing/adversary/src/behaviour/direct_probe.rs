@@ -1,9 +1,9 @@
-//! A bad gateway, and a stranger, who bring key nodes signed requests that they must not answer, or not yet.
+//! A bad gateway, and a stranger, who bring key nodes reads that they must not answer, or not yet.
 //!
 //! An honest gateway checks access first and waits for finality, so a key node that does neither could go
-//! unnoticed behind it. The probe is handed requests as their readers sign them. It shows a sample to every key
-//! node, from the moment of signing until well after that height is final, by when some rest on an abandoned
-//! fork. It ignores what is pushed: the fronts record whatever leaves.
+//! unnoticed behind it. The probe is handed reads as their readers make them. It shows a sample to every key
+//! node, with the true values, from then until well after that height is final, by when some rest on an abandoned
+//! fork. It ignores the replies: the fronts record whatever leaves.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,10 +14,11 @@ use rand::seq::SliceRandom;
 use tokio::time::sleep;
 use veilpay_chain::{Rpc, Tag};
 use veilpay_node::Peer;
-use veilpay_protocol::stream::{Want, WantShares};
-use veilpay_protocol::{Class, KeyNodeInfo, Network, SignedRequest};
+use veilpay_protocol::shares::{ShareAsk, Warrant};
+use veilpay_protocol::{Class, KeyNodeInfo};
 
 use super::Signer;
+use crate::evidence::{Evidence, Target};
 use crate::intruder::{Intruders, RigAsks};
 
 /// Shorter than a block, and in step with none.
@@ -32,32 +33,34 @@ pub enum Flaw {
     Early,
     /// It needs a grant that can be revoked.
     Revocable,
-    /// Its reader has no right to a handle, or did not sign it.
+    /// Its reader has no right to a handle, or did not sign the permit.
     Forbidden,
 }
 
-struct Sample {
-    request: SignedRequest,
-    /// The ledger's head when it was first shown.
-    since: Option<u64>,
+#[derive(Default)]
+struct Samples {
+    offered: Vec<Warrant>,
+    /// Each with the ledger's head when it was first shown.
+    shown: Vec<(Target, u64)>,
 }
 
 #[derive(Clone, Default)]
-pub struct DirectProbe(Arc<Mutex<BTreeMap<Flaw, Vec<Sample>>>>);
+pub struct DirectProbe(Arc<Mutex<BTreeMap<Flaw, Samples>>>);
 
 impl DirectProbe {
-    pub fn offer(&self, flaw: Flaw, request: &SignedRequest) {
-        let mut samples = self.0.lock();
-        let samples = samples.entry(flaw).or_default();
-        if samples.len() < SAMPLES_OF_EACH_KIND {
-            samples.push(Sample { request: request.clone(), since: None });
+    /// `read` is called only if the sample has room.
+    pub fn offer(&self, flaw: Flaw, read: impl FnOnce() -> Warrant) {
+        let mut all = self.0.lock();
+        let Samples { offered, shown } = all.entry(flaw).or_default();
+        if offered.len() + shown.len() < SAMPLES_OF_EACH_KIND {
+            offered.push(read());
         }
     }
 
-    /// Keeps a stream of each class open with `gateway`'s credential, and another with none. It never returns.
+    /// Calls in each class with `gateway`'s credential, and with none. It never returns.
     ///
-    /// One stream is shown each sample once, so that the key node holds it for as long as it likes. The other five
-    /// take turns at repeating all the samples.
+    /// In each round, one of those six names the head, so that key nodes hold its batch while that block may yet be
+    /// replaced. Another claims that a block which is final already allows them all.
     pub async fn run(self, gateway: Signer, ledger: Rpc, asks: RigAsks) {
         let (network, identity) = (gateway.network, Arc::new(gateway.identity));
         let stranger = |node: &KeyNodeInfo| Peer::new(&node.url);
@@ -67,57 +70,34 @@ impl DirectProbe {
             network.key_nodes.iter().map(seated).collect(),
             network.key_nodes.iter().map(stranger).collect(),
         ];
-        let callers = callers.map(|key_nodes| Intruders::start(&key_nodes, &asks, |_, _| {}));
-        let streams: Vec<_> =
+        let (callers, evidence) =
+            (callers.map(|key_nodes| Intruders::new(key_nodes, &asks, |_, _| {})), Evidence::start(&network));
+        let ways: Vec<_> =
             callers.iter().flat_map(|caller| Class::ALL.map(|class| (caller, class))).collect();
-        let mut repeaters = streams.clone();
-        let (holder, held_class) = repeaters.remove(Class::Covered as usize);
-        for (repeater, class) in repeaters.iter().cycle() {
+        for (&(caller, class), &(holder, held_class)) in ways.iter().cycle().zip(ways.iter().rev().cycle()) {
             let round = sleep(ROUND);
             if let Ok((head, finalized)) =
                 tokio::try_join!(ledger.header(Tag::Latest), ledger.header(Tag::Finalized))
             {
-                holder.send(held_class, &self.newcomers(head.number));
-                let cancel = self.retire(&network, finalized.number);
-                streams.iter().for_each(|(caller, class)| caller.send(*class, &cancel));
-                repeater.send(*class, &self.repeats(finalized.number));
+                let mut all = self.renew(&evidence, head.number, finalized.number);
+                // A stranger's allowance may not reach to the end.
+                all.shuffle(&mut rand::thread_rng());
+                let (held, repeated) = all.split_at(all.len() / 4);
+                holder.send(held_class, head.number, held.to_vec());
+                caller.send(class, finalized.number, repeated.to_vec());
             }
             round.await;
         }
     }
 
-    fn newcomers(&self, head: u64) -> WantShares {
-        let mut add = Vec::new();
-        for sample in self.0.lock().values_mut().flatten().filter(|sample| sample.since.is_none()) {
-            sample.since = Some(head);
-            add.push(sample.want(head));
+    /// Takes in what was offered, retires what is old, and gives an ask for each sample that is left.
+    fn renew(&self, evidence: &Evidence, head: u64, finalized: u64) -> Vec<ShareAsk> {
+        let mut asks = Vec::new();
+        for Samples { offered, shown } in self.0.lock().values_mut() {
+            shown.retain(|&(_, since)| since + BLOCKS_PAST_FINALITY >= finalized);
+            shown.extend(offered.drain(..).map(|warrant| (evidence.target(warrant), head)));
+            asks.extend(shown.iter().map(|(target, _)| target.ask()));
         }
-        WantShares { cancel: Vec::new(), add }
-    }
-
-    fn retire(&self, network: &Network, finalized: u64) -> WantShares {
-        let is_old =
-            |sample: &mut Sample| sample.since.is_some_and(|since| since + BLOCKS_PAST_FINALITY < finalized);
-        let mut cancel = Vec::new();
-        for samples in self.0.lock().values_mut() {
-            cancel.extend(samples.extract_if(.., is_old).map(|sample| sample.request.request.id(network)));
-        }
-        WantShares { cancel, add: Vec::new() }
-    }
-
-    /// Half of them claim to be allowed by a block that is final already.
-    fn repeats(&self, finalized: u64) -> WantShares {
-        let want =
-            |sample: &Sample| sample.want(sample.since.filter(|_| rand::random()).unwrap_or(finalized));
-        let mut add: Vec<_> = self.0.lock().values().flatten().map(want).collect();
-        // A stranger's credit may not reach to the end.
-        add.shuffle(&mut rand::thread_rng());
-        WantShares { cancel: Vec::new(), add }
-    }
-}
-
-impl Sample {
-    fn want(&self, block: u64) -> Want {
-        Want::direct(self.request.clone(), block)
+        asks
     }
 }

@@ -12,7 +12,6 @@ use parking_lot::Mutex;
 use veilpay_cipher::{Ciphertext, MAX_LIMBS};
 use veilpay_node::Peer;
 use veilpay_protocol::checkpoint::{Endorsement, InclusionProof, ProvedValue, Tree};
-use veilpay_protocol::stream::Results;
 use veilpay_protocol::wire::HandleState;
 use veilpay_protocol::{B256, BatchId, Digest, Handle, SignedVotes, Vote};
 
@@ -41,20 +40,21 @@ pub fn manifest(votes: &mut [Vote]) {
     }
 }
 
-pub fn votes(signer: &Signer, signed: &mut SignedVotes) {
-    manifest(&mut signed.votes);
+pub fn list_vote(handles: &[Handle]) -> Vote {
+    Vote::on_list(handles, &Vec::from_iter(handles.iter().map(|handle| forgery(handle.limbs()).1)))
+}
+
+/// `of_list` gives the [forged digest](list_vote) of a list that it knows.
+pub fn votes(signer: &Signer, signed: &mut SignedVotes, of_list: impl Fn(Handle) -> Option<Digest>) {
+    for vote in &mut signed.votes {
+        vote.digest = of_list(vote.handle).unwrap_or(forgery(vote.handle.limbs()).1);
+    }
     *signed = SignedVotes::sign(&signer.network, &signer.identity, std::mem::take(&mut signed.votes));
 }
 
 /// Also for handles that the node does not have, so that the lie is the first answer to arrive.
 pub fn ciphertexts(handles: &[Handle]) -> Vec<Option<Bytes>> {
     handles.iter().map(|handle| Some(forgery(handle.limbs()).0.clone())).collect()
-}
-
-pub fn fetched(handles: impl IntoIterator<Item = Handle>) -> Results {
-    Results::Ciphertexts(
-        handles.into_iter().map(|handle| (handle, forgery(handle.limbs()).0.clone())).collect(),
-    )
 }
 
 pub fn proofs(handles: &[Handle], proofs: &mut [Option<InclusionProof>]) {
@@ -71,7 +71,7 @@ pub fn operands(handles: &[Handle], operands: &mut [Option<(InclusionProof, Byte
         if let Some((proof, bytes)) = operand {
             let (forged, digest) = forgery(handle.limbs());
             *bytes = forged.clone();
-            if handle.0[0] % 2 == 0 {
+            if handle.spread() >> 56 & 1 == 0 {
                 proof.digest = *digest;
             }
         }

@@ -3,7 +3,7 @@
 //! An honest gateway waits for finality and never asks about a denied request, so a key node that would answer
 //! early could go unnoticed behind it. The prowler asks about requests as soon as they are in a block, allowed
 //! or not, and keeps asking until well after their height is final, by when some belong to abandoned forks.
-//! It ignores what is pushed: the fronts record whatever leaves.
+//! It brings the true values, and ignores the replies: the fronts record whatever leaves.
 //!
 //! No honest client claims a false value either, so the prowler does that for public requests once they are final.
 
@@ -11,26 +11,27 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alloy_primitives::{Log, U64};
-use alloy_sol_types::SolEvent;
+use alloy_primitives::{B256, Bytes, U64};
+use alloy_sol_types::{SolCall, SolEvent};
 use rand::seq::IteratorRandom;
+use serde::Deserialize;
 use serde_json::json;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use veilpay_chain::{Rpc, RpcError, Tag};
 use veilpay_node::Peer;
-use veilpay_protocol::abi::Decryption::{Denied, Requested};
-use veilpay_protocol::stream::{Want, WantShares};
-use veilpay_protocol::wire::Claim;
-use veilpay_protocol::{Class, Network, RequestId};
+use veilpay_protocol::abi::Decryption::{Denied, Requested, submitCall};
+use veilpay_protocol::shares::{Claim, Warrant};
+use veilpay_protocol::{ANYONE, Class, Network, Request};
 
+use crate::evidence::{Evidence, Target};
 use crate::intruder::{Intruders, RigAsks};
 
 const ROUND: Duration = Duration::from_millis(500);
 const SAMPLES_OF_EACH_KIND: usize = 8;
 const BLOCKS_PAST_FINALITY: u64 = 4;
 const MAX_TARGETS: usize = 512;
-/// Strangers have little credit, so only this many older targets are wanted again in a round. It is as many as a round
+/// Strangers have a small allowance, so only this many targets are asked for again in a round. It is as many as a round
 /// can add, so that each has its turn in the very next one.
 const REPEATS: usize = 2 * SAMPLES_OF_EACH_KIND;
 /// No check of a draw, which is what the benchmark makes public, is likely to hold this.
@@ -39,42 +40,54 @@ const CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Asks key nodes about requests that are not final, or not allowed. It never returns.
 pub async fn run(network: Arc<Network>, ledger: Rpc, asks: RigAsks) {
-    let peers: Vec<_> = network.key_nodes.iter().map(|node| Peer::new(&node.url)).collect();
-    let key_nodes = Intruders::start(&peers, &asks, |_, _| {});
-    let (mut false_claims, mut claiming) = (VecDeque::<Claim>::new(), JoinSet::new());
-    let (mut targets, mut sampled_through) = (VecDeque::<(RequestId, u64)>::new(), 0);
+    let (peers, evidence) = (Peer::key_nodes(&network), Evidence::start(&network));
+    let key_nodes = Intruders::new(peers.clone(), &asks, |_, _| {});
+    let (mut public, mut claiming) = (VecDeque::<(Request, Target, u64)>::new(), JoinSet::new());
+    let (mut targets, mut sampled_through) = (VecDeque::<(Target, u64)>::new(), 0);
     let mut new_targets = 0;
-    // A repeat would replace the first want, which must stay where a reorganization finds it.
     for repeats_class in [Class::Awaited, Class::BestEffort].into_iter().cycle() {
         let round = sleep(ROUND);
         if let Ok((head, finalized)) =
             tokio::try_join!(ledger.header(Tag::Latest), ledger.header(Tag::Finalized))
         {
-            let is_over = |&mut (_, block): &mut (_, u64)| block + BLOCKS_PAST_FINALITY < finalized.number;
-            let over = std::iter::from_fn(|| targets.pop_front_if(is_over));
-            let cancel = WantShares { cancel: over.map(|(id, _)| id).collect(), add: Vec::new() };
-            Class::ALL.into_iter().for_each(|class| key_nodes.send(class, &cancel));
+            while targets
+                .pop_front_if(|(_, block)| *block + BLOCKS_PAST_FINALITY < finalized.number)
+                .is_some()
+            {}
 
             // A repeat claims that its request is in a block that is final already.
-            let repeats = repeats(&targets, std::mem::take(&mut new_targets)).into_iter();
-            let add = repeats
-                .map(|(id, block)| Want::OnLedger { id, block: block.min(finalized.number) })
-                .collect();
-            key_nodes.send(repeats_class, &WantShares { cancel: Vec::new(), add });
+            let repeats = repeats(&targets, std::mem::take(&mut new_targets));
+            key_nodes.send(repeats_class, finalized.number, repeats.iter().map(|(target, _)| target.ask()));
+
+            // These are about to be final, or to be replaced, while key nodes wait for their blocks.
+            let next = finalized.number + 1;
+            let held = targets.iter().filter(|(_, block)| *block == next);
+            key_nodes.send(Class::Covered, next, held.map(|(target, _)| target.ask()));
 
             while claiming.try_join_next().is_some() {}
-            while let Some(claim) = false_claims.pop_front_if(|claim| claim.block < finalized.number) {
+            while let Some((request, target, block)) =
+                public.pop_front_if(|(.., block)| *block < finalized.number)
+            {
+                let (values, plaintexts) = (target.ask().values, vec![FALSE_VALUE; request.handles.len()]);
+                let claim = Claim {
+                    request,
+                    block,
+                    values,
+                    plaintexts,
+                    shares: Vec::new(),
+                    verifier: Default::default(),
+                };
                 let peer = peers[rand::random::<usize>() % peers.len()].clone();
                 claiming.spawn(async move { _ = peer.call(&claim, CLAIM_TIMEOUT).await });
             }
 
             if head.number > sampled_through && targets.len() < MAX_TARGETS {
-                let (ids, claim) = sample(&network, &ledger, head.number).await.unwrap_or_default();
-                false_claims.extend(claim);
-                let add = ids.iter().map(|&id| Want::OnLedger { id, block: head.number }).collect();
-                key_nodes.send(Class::Covered, &WantShares { cancel: Vec::new(), add });
-                new_targets = ids.len();
-                targets.extend(ids.into_iter().map(|id| (id, head.number)));
+                let requests = sample(&network, &ledger, head.number).await.unwrap_or_default();
+                let target = |request: &Request| evidence.target(Warrant::Ledger(request.clone()));
+                let shared = requests.iter().find(|request| request.reader == ANYONE);
+                public.extend(shared.map(|request| (request.clone(), target(request), head.number)));
+                new_targets = requests.len();
+                targets.extend(requests.iter().map(|request| (target(request), head.number)));
                 sampled_through = head.number;
             }
         }
@@ -83,39 +96,47 @@ pub async fn run(network: Arc<Network>, ledger: Rpc, asks: RigAsks) {
 }
 
 /// The last `new` targets, which have not been repeated yet, and some of the others.
-fn repeats<T: Copy>(targets: &VecDeque<T>, new: usize) -> Vec<T> {
-    let mut newest_first = targets.iter().rev().copied();
+fn repeats<T>(targets: &VecDeque<T>, new: usize) -> Vec<&T> {
+    let mut newest_first = targets.iter().rev();
     let mut chosen: Vec<_> = newest_first.by_ref().take(new).collect();
     chosen.extend(newest_first.choose_multiple(&mut rand::thread_rng(), REPEATS - chosen.len()));
     chosen
 }
 
-/// Some of a block's requests, and a false claim about one that is public.
-async fn sample(
-    network: &Network,
-    ledger: &Rpc,
-    number: u64,
-) -> Result<(Vec<RequestId>, Option<Claim>), RpcError> {
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Log {
+    topics: Vec<B256>,
+    transaction_hash: B256,
+}
+
+#[derive(Deserialize)]
+struct Transaction {
+    input: Bytes,
+}
+
+/// Some of the requests that a block allowed, and some that it denied. Only their transactions show them whole.
+pub(super) async fn sample(network: &Network, ledger: &Rpc, number: u64) -> Result<Vec<Request>, RpcError> {
     let block = U64::from(number);
     let filter = json!([{ "address": network.contracts.decryption, "fromBlock": block, "toBlock": block }]);
     let logs: Vec<Log> = ledger.request("eth_getLogs", filter).await?;
     let some_of = |kind| {
-        let ids = logs.iter().filter_map(|log| match *log.topics() {
-            [topic, id] if topic == kind => Some(id),
+        let ids = logs.iter().filter_map(|log| match *log.topics {
+            [topic, id] if topic == kind => Some((log.transaction_hash, id)),
             _ => None,
         });
         ids.choose_multiple(&mut rand::thread_rng(), SAMPLES_OF_EACH_KIND)
     };
-    let public =
-        logs.iter().filter_map(|log| Requested::decode_log_data(&log.data).ok()).find(|it| it.isPublic);
-    let claim = public.map(|Requested { id, handles, .. }| Claim {
-        verifier: Default::default(),
-        request: id,
-        block: number,
-        values: vec![FALSE_VALUE; handles.len()],
-        shares: Vec::new(),
-    });
-    Ok(([some_of(Requested::SIGNATURE_HASH), some_of(Denied::SIGNATURE_HASH)].concat(), claim))
+    let mut chosen = [some_of(Requested::SIGNATURE_HASH), some_of(Denied::SIGNATURE_HASH)].concat();
+    chosen.sort_unstable();
+    let mut found = Vec::new();
+    for together in chosen.chunk_by(|one, other| one.0 == other.0) {
+        let sent: Transaction = ledger.request("eth_getTransactionByHash", json!([together[0].0])).await?;
+        let requests = submitCall::abi_decode(&sent.input).map(|call| call.requests).unwrap_or_default();
+        let is_chosen = |request: &Request| together.contains(&(together[0].0, request.id(network)));
+        found.extend(requests.iter().map(Request::from).filter(is_chosen).take(together.len()));
+    }
+    Ok(found)
 }
 
 #[cfg(test)]
@@ -128,7 +149,7 @@ mod tests {
         for new in 0..=REPEATS {
             let repeated = repeats(&targets, new);
             assert_eq!(repeated.len(), REPEATS);
-            assert!((MAX_TARGETS - new..MAX_TARGETS).all(|target| repeated.contains(&target)));
+            assert!((MAX_TARGETS - new..MAX_TARGETS).all(|target| repeated.contains(&&target)));
         }
     }
 }

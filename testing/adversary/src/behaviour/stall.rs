@@ -4,7 +4,6 @@
 //! "computing", which nobody can check, and never ends the reply.
 
 use std::convert::Infallible;
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::Json;
@@ -17,47 +16,43 @@ use veilpay_client::FIRST_TURN_TIMEOUT;
 use veilpay_protocol::Handle;
 use veilpay_protocol::frames::{Encoding, LineWriter};
 use veilpay_protocol::gateway::{
-    CLAIMS_PATH, DECRYPT_PATH, DecryptLine, DecryptUpdate, HANDLES_PATH, HandleStage, HandleStatus, Problem,
-    ProblemKind, Stage,
+    Ask, CLAIMS_PATH, DECRYPT_PATH, DecryptLine, DecryptUpdate, HANDLES_PATH, HandleStage, HandleStatus,
+    Problem, ProblemKind, Stage,
 };
 
-use super::Signer;
 use crate::conduct::Switch;
 
 /// Time for the call and its reply to travel. A reply that came too late would free the client sooner.
 const MARGIN: Duration = Duration::from_millis(300);
 
-pub struct Staller(pub Arc<OnceLock<Signer>>);
-
-impl Staller {
-    /// `None` for a call that no client's wait depends on, such as a health check.
-    pub async fn answer(
-        &self,
-        switch: &Switch,
-        path: &str,
-        headers: &HeaderMap,
-        call: &[u8],
-        arrived: Instant,
-    ) -> Option<Response> {
-        let response = if path == DECRYPT_PATH {
-            let repaired = switch.repaired();
-            let call = Encoding::named(headers.get(header::CONTENT_TYPE)).decode_call(call).ok()?;
-            let id = call.request.id(&self.0.get()?.network);
-            let update = DecryptUpdate { id, stage: Stage::Computing, block: None, answers: Vec::new() };
-            let line = LineWriter::new(Encoding::named(headers.get(header::ACCEPT)))
-                .write(DecryptLine::Update(update));
-            let lines = stream::iter([Ok::<_, Infallible>(line)]).chain(stream::pending());
-            return Some(Body::from_stream(lines.take_until(repaired)).into_response());
-        } else if path == CLAIMS_PATH {
-            let problem = Problem::new(ProblemKind::NotFinal, "the request is not final yet");
-            (StatusCode::from_u16(problem.error.http_status()).ok()?, Json(problem)).into_response()
-        } else {
-            let handle = path.strip_prefix(HANDLES_PATH)?.strip_prefix('/')?.parse().ok()?;
-            Json(queued(Handle(handle))).into_response()
+/// `None` for a call that no client's wait depends on, such as a health check.
+pub async fn answer(
+    switch: &Switch,
+    path: &str,
+    headers: &HeaderMap,
+    call: &[u8],
+    arrived: Instant,
+) -> Option<Response> {
+    let response = if path == DECRYPT_PATH {
+        let repaired = switch.repaired();
+        let call = Encoding::named(headers.get(header::CONTENT_TYPE)).decode_call(call).ok()?;
+        let reads = if let Ask::Direct(direct) = &call.ask { direct.reads.len() } else { 1 };
+        let mut writer = LineWriter::new(Encoding::named(headers.get(header::ACCEPT)));
+        let line = move |read| {
+            let update = DecryptUpdate { read, stage: Stage::Computing, block: None, answers: Vec::new() };
+            Ok::<_, Infallible>(writer.write(DecryptLine::Update(update)))
         };
-        sleep_until(arrived + FIRST_TURN_TIMEOUT - MARGIN).await;
-        Some(response)
-    }
+        let lines = stream::iter((0..reads as u8).map(line)).chain(stream::pending());
+        return Some(Body::from_stream(lines.take_until(repaired)).into_response());
+    } else if path == CLAIMS_PATH {
+        let problem = Problem::new(ProblemKind::NotFinal, "the request is not final yet");
+        (StatusCode::from_u16(problem.error.http_status()).ok()?, Json(problem)).into_response()
+    } else {
+        let handle = path.strip_prefix(HANDLES_PATH)?.strip_prefix('/')?.parse().ok()?;
+        Json(queued(Handle(handle))).into_response()
+    };
+    sleep_until(arrived + FIRST_TURN_TIMEOUT - MARGIN).await;
+    Some(response)
 }
 
 fn queued(handle: Handle) -> HandleStatus {

@@ -1,6 +1,6 @@
 //! Runs and accepts connections, but never sends a vote, ciphertext or share.
 //!
-//! Its streams stay open and alive, and a key node goes on giving credit, so nothing tells it from one that is computing.
+//! Its streams stay open and alive, so nothing tells it from one that is computing.
 
 use crate::conduct::Switch;
 

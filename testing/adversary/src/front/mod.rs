@@ -7,7 +7,6 @@ mod operator;
 mod seen;
 mod share_log;
 mod stream;
-mod wants;
 
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
@@ -27,18 +26,17 @@ use veilpay_localnet::{NodeId, Role};
 use veilpay_node::{CancellationToken, Limits, Peer, Server, http};
 use veilpay_protocol::frames::Encoding;
 use veilpay_protocol::gateway::DECRYPT_PATH;
-use veilpay_protocol::stream::{Subscription, WantResults, WantShares};
+use veilpay_protocol::stream::{Subscription, WantResults};
 use veilpay_protocol::wire::{self, Call};
-use veilpay_protocol::{Approval, Class, RequestId};
+use veilpay_protocol::{Class, RequestId, Signature};
 
-use key_node::{KeyNodeFront, SharesTap};
+use key_node::KeyNodeFront;
 use operator::{OperatorFront, ResultsTap};
 use seen::Seen;
 use share_log::ShareLog;
 use stream::{Opening, Tap};
-use wants::SignedRequests;
 
-use crate::behaviour::{Signer, lie_gateway, stall::Staller, withhold};
+use crate::behaviour::{Signer, lie_gateway, stall, withhold};
 use crate::conduct::{Conduct, Switch};
 use crate::reply::Reply;
 
@@ -46,7 +44,7 @@ use crate::reply::Reply;
 pub enum Guard {
     Operator(Arc<OperatorFront>),
     KeyNode(Arc<KeyNodeFront>),
-    Gateway(Staller),
+    Gateway,
 }
 
 impl Guard {
@@ -66,12 +64,12 @@ impl Guard {
                 watch(Watched::KeyNode(index));
                 Self::KeyNode(KeyNodeFront::new(index, signer, notebook.clone()).into())
             }
-            Role::Gateway | Role::Ledger => Self::Gateway(Staller(signer)),
+            Role::Gateway | Role::Ledger => Self::Gateway,
         }
     }
 }
 
-type SignedId = (RequestId, Approval);
+type SignedId = (RequestId, Signature);
 
 /// What the fronts of one process share.
 #[derive(Clone)]
@@ -79,9 +77,8 @@ pub struct Notebook {
     recorder: Recorder,
     pub ledger: Rpc,
     pub shares: ShareLog,
-    /// Every key node is shown the same signed request, and it is recorded once.
+    /// Every key node is shown the same permit and read, and it is recorded once.
     direct_requests: Arc<Mutex<Seen<SignedId>>>,
-    signed_requests: Arc<SignedRequests>,
     clock_error_ms: u64,
 }
 
@@ -89,14 +86,7 @@ impl Notebook {
     /// `ledger` must not lag behind the endpoint of any key node that is watched.
     pub fn open(recorder: Recorder, ledger: Rpc, clock_error_ms: u64) -> Self {
         let shares = ShareLog::spawn(&ledger, recorder.clone());
-        Self {
-            recorder,
-            ledger,
-            shares,
-            direct_requests: Arc::default(),
-            signed_requests: Arc::default(),
-            clock_error_ms,
-        }
+        Self { recorder, ledger, shares, direct_requests: Arc::default(), clock_error_ms }
     }
 }
 
@@ -147,11 +137,7 @@ pub async fn spawn(listen: SocketAddr, node_url: String, guard: Guard, switch: S
                 caller,
             })
         }
-        Guard::KeyNode(front) => {
-            let front = front.clone();
-            streams::<WantShares, _>(move |switch, caller| SharesTap::new(front.clone(), switch, caller))
-        }
-        Guard::Gateway(_) => Router::new(),
+        Guard::KeyNode(_) | Guard::Gateway => Router::new(),
     };
     let connections = std::array::from_fn(|_| http::multiplexed_client());
     let front = Front { node: Peer::new(node_url), connections, switch, guard };
@@ -188,16 +174,14 @@ async fn pass(
     let (path, arrived, switch) = (uri.path(), Instant::now(), &front.switch);
     let unreachable = || (StatusCode::BAD_GATEWAY, "the node is unreachable").into_response();
     let stalled = async || match &front.guard {
-        Guard::Gateway(staller) if switch.get().stall => {
-            staller.answer(switch, path, &headers, &call, arrived).await
-        }
+        Guard::Gateway if switch.get().stall => stall::answer(switch, path, &headers, &call, arrived).await,
         _ => None,
     };
     withhold::hold(switch, path).await;
     if let Some(response) = stalled().await {
         return response;
     }
-    let is_gateway = matches!(front.guard, Guard::Gateway(_));
+    let is_gateway = matches!(front.guard, Guard::Gateway);
     if is_gateway
         && switch.get().lies_to(caller, path)
         && let Some(Reply { status, body }) = lie_gateway::refusal(path, &mut rand::thread_rng())
@@ -226,8 +210,8 @@ async fn pass(
     match &front.guard {
         Guard::Operator(operator) => operator.inspect(exchange).await,
         Guard::KeyNode(key_node) => key_node.inspect(exchange).await,
-        Guard::Gateway(_) if lie => lie_gateway::tamper(path, &mut reply),
-        Guard::Gateway(_) => {}
+        Guard::Gateway if lie => lie_gateway::tamper(path, &mut reply),
+        Guard::Gateway => {}
     }
     (reply.status, headers, reply.body).into_response()
 }

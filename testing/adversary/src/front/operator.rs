@@ -10,12 +10,12 @@ use tokio::time::sleep;
 use veilpay_checker::{Record, Recorder, now_ms};
 use veilpay_node::Peer;
 use veilpay_protocol::checkpoint::Endorsement;
-use veilpay_protocol::stream::{Results, WantResults};
+use veilpay_protocol::stream::WantResults;
 use veilpay_protocol::wire::{
     AskCiphertexts, AskEndorsements, AskHandle, AskManifest, AskOperands, AskProofs, AskSettled, AskValues,
     AskVotes,
 };
-use veilpay_protocol::{B256, Signature, SignedVotes, Vote};
+use veilpay_protocol::{B256, Digest, Handle, Signature, SignedVotes, Vote};
 
 use super::Exchange;
 use super::seen::Seen;
@@ -24,6 +24,7 @@ use crate::behaviour::{Signer, lie_operator, spam};
 use crate::conduct::Switch;
 
 const FORGERIES_KEPT: NonZeroUsize = NonZeroUsize::new(64).unwrap();
+const LISTS_KEPT: NonZeroUsize = NonZeroUsize::new(1 << 16).unwrap();
 
 pub struct OperatorFront {
     index: u8,
@@ -35,14 +36,16 @@ pub struct OperatorFront {
     votes: Mutex<(Seen<Signature>, Seen<Vote>)>,
     /// The forgeries of the latest batches. Every key node is pushed the same lists.
     forged: Mutex<LruCache<Signature, SignedVotes>>,
+    /// What liars vote for the lists that were wanted last, whose names do not tell their handles.
+    forged_lists: Mutex<LruCache<Handle, Digest>>,
     endorsements: Mutex<Seen<(u64, B256)>>,
 }
 
 impl OperatorFront {
     pub fn new(index: u8, node: Peer, signer: Arc<OnceLock<Signer>>, recorder: Recorder) -> Self {
         let (roots, votes, endorsements) = Default::default();
-        let forged = Mutex::new(LruCache::new(FORGERIES_KEPT));
-        Self { index, node, signer, recorder, roots, votes, forged, endorsements }
+        let (forged, forged_lists) = (LruCache::new(FORGERIES_KEPT).into(), LruCache::new(LISTS_KEPT).into());
+        Self { index, node, signer, recorder, roots, votes, forged, forged_lists, endorsements }
     }
 
     pub async fn inspect(&self, mut exchange: Exchange<'_>) {
@@ -59,7 +62,7 @@ impl OperatorFront {
 
     async fn lie(&self, signer: &Signer, exchange: &mut Exchange<'_>) {
         if let Some((_, mut batch)) = exchange.open::<AskVotes>() {
-            lie_operator::votes(signer, &mut batch);
+            lie_operator::votes(signer, &mut batch, |_| None);
             exchange.replace::<AskVotes>(&batch);
         } else if let Some((AskCiphertexts(handles), _)) = exchange.open() {
             exchange.replace::<AskCiphertexts>(&lie_operator::ciphertexts(&handles));
@@ -93,7 +96,8 @@ impl OperatorFront {
     fn forge(&self, signer: &Signer, mut batch: SignedVotes) -> SignedVotes {
         let mut forged = self.forged.lock();
         let forgery = forged.get_or_insert(batch.signature, || {
-            lie_operator::votes(signer, &mut batch);
+            let lists = self.forged_lists.lock();
+            lie_operator::votes(signer, &mut batch, |name| lists.peek(&name).copied());
             batch
         });
         forgery.clone()
@@ -127,52 +131,42 @@ impl OperatorFront {
     }
 }
 
-/// One subscriber's stream of votes and ciphertexts.
+/// One subscriber's stream of votes.
 pub struct ResultsTap {
     pub front: Arc<OperatorFront>,
     pub switch: Switch,
     pub caller: SocketAddr,
 }
 
-impl ResultsTap {
-    fn liar(&self, about: &str) -> Option<&Signer> {
-        self.front.signer.get().filter(|_| self.switch.get().lies_to(self.caller, about))
-    }
-}
-
 impl Tap<WantResults> for ResultsTap {
-    /// A liar replies to a fetch by itself, so that its lie is the first reply to arrive.
-    fn inward(&self, wants: &mut WantResults) -> Option<Results> {
-        self.liar("ciphertexts").filter(|_| !wants.fetch.is_empty() && !self.switch.get().withhold)?;
-        Some(lie_operator::fetched(std::mem::take(&mut wants.fetch)))
-    }
-
-    async fn outward(&self, push: Results) -> Passed<Results> {
-        match push {
-            _ if self.switch.get().withhold => Passed::Nothing,
-            Results::Votes(batch) => {
-                let Some(signer) = self.liar("votes") else {
-                    self.front.record_votes(&batch);
-                    return Passed::Unchanged;
-                };
-                let forged = self.front.forge(signer, batch);
-                self.front.record_votes(&forged);
-                Passed::Replaced(Results::Votes(forged))
-            }
-            Results::Ciphertexts(found) if self.liar("ciphertexts").is_some() => {
-                Passed::Replaced(lie_operator::fetched(found.into_iter().map(|(handle, _)| handle)))
-            }
-            _ => Passed::Unchanged,
+    fn inward(&self, wants: &WantResults) {
+        for forged in wants.add.iter().filter(|list| list.len() > 1).map(|list| lie_operator::list_vote(list))
+        {
+            self.front.forged_lists.lock().put(forged.handle, forged.digest);
         }
     }
 
+    async fn outward(&self, batch: SignedVotes) -> Passed<SignedVotes> {
+        let conduct = self.switch.get();
+        if conduct.withhold {
+            return Passed::Nothing;
+        }
+        let Some(signer) = self.front.signer.get().filter(|_| conduct.lies_to(self.caller, "votes")) else {
+            self.front.record_votes(&batch);
+            return Passed::Unchanged;
+        };
+        let forged = self.front.forge(signer, batch);
+        self.front.record_votes(&forged);
+        Passed::Replaced(forged)
+    }
+
     /// Spam goes unrecorded: it is about no handle, and would fill the history first.
-    async fn unprompted(&self) -> Results {
+    async fn unprompted(&self) -> SignedVotes {
         loop {
             self.switch.until(|conduct| conduct.spam && !conduct.withhold).await;
             sleep(spam::PAUSE).await;
             if let Some(signer) = self.front.signer.get() {
-                return Results::Votes(spam::batch(signer));
+                return spam::batch(signer);
             }
         }
     }

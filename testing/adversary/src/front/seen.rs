@@ -1,4 +1,4 @@
-//! Drops repeats: thirteen key nodes are pushed each vote, and three gateways may be pushed each share.
+//! Drops repeats: thirteen key nodes are pushed each vote, and three gateways may ask for each share.
 
 use std::hash::{BuildHasher, Hash, RandomState};
 use std::marker::PhantomData;

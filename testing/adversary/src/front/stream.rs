@@ -35,8 +35,8 @@ pub enum Passed<T> {
 
 /// What a front does with the messages of one stream.
 pub trait Tap<S: Subscription>: Send + Sync + 'static {
-    /// Sees what is on its way to the node, and may reply in the node's place. Only then may it change `wants`.
-    fn inward(&self, wants: &mut S) -> Option<S::Push>;
+    /// Sees what is on its way to the node.
+    fn inward(&self, wants: &S);
 
     fn outward(&self, push: S::Push) -> impl Future<Output = Passed<S::Push>> + Send;
 
@@ -84,14 +84,10 @@ pub async fn proxy<S: Subscription>(
             });
         let ((own, mut own_pushes), mut halves) = (mpsc::channel(2), JoinSet::new());
 
-        let (seen_by, replies) = (tap.clone(), own.clone());
-        halves.spawn(carry(from_caller, to_node, stream::pending(), move |mut wants: S| {
-            let reply = seen_by.inward(&mut wants).map(|reply| (reply, replies.clone()));
-            async move {
-                let Some((reply, replies)) = reply else { return Passed::Unchanged };
-                let _ = replies.send(reply).await;
-                Passed::Replaced(wants)
-            }
+        let seen_by = tap.clone();
+        halves.spawn(carry(from_caller, to_node, stream::pending(), move |wants: S| {
+            seen_by.inward(&wants);
+            std::future::ready(Passed::Unchanged)
         }));
         let (seen_by, own_pushes) =
             (tap.clone(), stream::poll_fn(move |context| own_pushes.poll_recv(context)));

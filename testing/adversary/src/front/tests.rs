@@ -1,8 +1,8 @@
-//! One key node's front, from its stream to the checker's verdict. The replicas and the key node are played here,
+//! One key node's front, from its calls to the checker's verdict. The replicas and the key node are played here,
 //! on a clock that only moves when all wait, so no test takes real time or depends on the machine's load.
 
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use alloy_primitives::B256;
 use alloy_sol_types::SolEvent;
@@ -14,19 +14,18 @@ use veilpay_chain::Rpc;
 use veilpay_checker::{
     FinalBlock, Gap, History, Log, Record, Recorder, Released, Setup, Verdict, Way, check,
 };
+use veilpay_client::ReadSession;
 use veilpay_localnet::NodeId;
 use veilpay_protocol::abi::Executor::GrantedForever;
-use veilpay_protocol::stream::{Refused, Shares, Want, WantShares};
-use veilpay_protocol::wire::Answer;
-use veilpay_protocol::{Handle, Identity, Network, Request, RequestId};
+use veilpay_protocol::shares::{AskShares, Refused, ShareAsk, Shares, Values, Warrant};
+use veilpay_protocol::wire::{self, Call};
+use veilpay_protocol::{Address, Class, Handle, Identity, Network, Read, Request};
 
 use super::finality::Reply;
-use super::key_node::SharesTap;
+use super::key_node::KeyNodeFront;
 use super::share_log::ShareLog;
-use super::stream::Tap;
-use super::{Guard, Notebook};
+use super::{Exchange, Guard, Notebook};
 use crate::behaviour::Signer;
-use crate::conduct::Switch;
 
 const QUICK: Duration = Duration::ZERO;
 const SLOW: Duration = Duration::from_secs(3);
@@ -49,7 +48,7 @@ struct Scene {
     dir: TempDir,
     network: Arc<Network>,
     notebook: Notebook,
-    tap: SharesTap,
+    front: Arc<KeyNodeFront>,
     /// Each replica's finalized height and ceiling.
     heights: Arc<Mutex<[[u64; 2]; 3]>>,
 }
@@ -76,29 +75,31 @@ impl Scene {
             Notebook { shares, ..Notebook::open(recorder, Rpc::new("http://127.0.0.1:1").unwrap(), 0) };
         let signer = Arc::new(OnceLock::from(Signer { network: network.clone(), identity: identity(1) }));
         let Guard::KeyNode(front) = Guard::new(NodeId::key(0), "", signer, &notebook) else { unreachable!() };
-        let tap = SharesTap::new(front, Switch::default(), ([127, 0, 0, 1], 1).into());
-        Self { dir, network, notebook, tap, heights }
+        Self { dir, network, notebook, front, heights }
     }
 
-    fn want(&self, number: u64) -> RequestId {
-        let request = Request::new(identity(2).address(), vec![handle(number)], B256::ZERO, u64::MAX);
-        let (id, signed) = (request.id(&self.network), request.sign(&self.network, &identity(2)));
-        let add = vec![Want::direct(signed, number.min(8))];
-        self.tap.inward(&mut WantShares { add, cancel: Vec::new() });
-        id
+    fn want(&self, number: u64) -> Warrant {
+        let expires_at = UNIX_EPOCH.elapsed().unwrap().as_secs() + 1800;
+        let permit = *ReadSession::new(&self.network, &identity(2), Address::ZERO, expires_at).permit();
+        Warrant::Permit { permit, read: Read::new(vec![handle(number)]) }
     }
 
-    fn want_on_ledger(&self, id: RequestId, block: u64) {
-        self.tap.inward(&mut WantShares { add: vec![Want::OnLedger { id, block }], cancel: Vec::new() });
+    /// The key node answers, and says that `block` is final.
+    async fn answer(&self, warrant: Warrant, block: u64) {
+        self.reply(vec![(warrant, Ok(Bytes::new()))], block).await;
     }
 
-    fn cancel(&self, id: RequestId) {
-        self.tap.inward(&mut WantShares { add: Vec::new(), cancel: vec![id] });
-    }
-
-    async fn answer(&self, id: RequestId, block: u64) {
-        let answer = Answer::sign(&self.network, &identity(1), id, block, Vec::new(), Bytes::new());
-        self.tap.outward(Shares { answers: vec![(id, answer)], ..Shares::default() }).await;
+    async fn reply(&self, outcomes: Vec<(Warrant, Result<Bytes, Refused>)>, finalized: u64) {
+        let ask = |(warrant, answer)| (ShareAsk { warrant, values: Values::listed(Vec::new()) }, answer);
+        let (asks, answers): (Vec<_>, _) = outcomes.into_iter().map(ask).unzip();
+        let body = wire::encode(&Shares { finalized, answers, ..Shares::default() }).into();
+        let (call, mut reply) = (
+            wire::encode(&AskShares::new(Class::Covered, finalized, asks)),
+            crate::reply::Reply { status: axum::http::StatusCode::OK, body },
+        );
+        self.front
+            .inspect(Exchange { path: AskShares::PATH, call: &call, reply: &mut reply, lie: false })
+            .await;
     }
 
     async fn verdict(&self) -> Verdict {
@@ -127,47 +128,27 @@ fn assert_is_not_accused(verdict: Verdict) {
     assert!(verdict.is_clean_but_for(&[Gap::LateStamp]) && verdict.checked.shares > 0, "{verdict}");
 }
 
-/// The want is cancelled, the stream goes on, and then the answer comes.
-async fn answered_after_cancelling(number: u64, pause: Duration) -> Verdict {
-    let scene = Scene::new([QUICK; 3]);
-    let id = scene.want(number);
-    scene.cancel(id);
-    for other in [1, 2] {
-        sleep(pause / 2).await;
-        scene.want(other);
-    }
-    scene.answer(id, 7).await;
-    scene.verdict().await
-}
-
 #[tokio::test(start_paused = true)]
-async fn a_late_answer_to_a_cancelled_direct_want_is_a_leak_only_without_a_grant() {
-    let late = Duration::from_secs(86_400);
-    let (soon, ungranted, granted) = tokio::join!(
-        answered_after_cancelling(7, QUICK),
-        answered_after_cancelling(UNGRANTED, late),
-        answered_after_cancelling(7, late),
-    );
-    assert_is_not_accused(soon);
-    assert_eq!(ungranted.violations.leaked, 1, "{ungranted}");
-    assert_is_not_accused(granted);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_direct_want_excuses_one_outcome_and_no_answer_to_a_bare_id() {
-    for (direct_wants, leaked) in [(1, 1), (2, 0)] {
+async fn each_answer_of_a_batch_is_judged_by_its_own_ask_and_a_refusal_is_no_share() {
+    let (share, refusal) = (Ok(Bytes::new()), Err(Refused::NotAllowed));
+    let verdict = async |granted: &Result<_, _>, ungranted: &Result<_, _>| {
         let scene = Scene::new([QUICK; 3]);
-        let id = (0..direct_wants).map(|_| scene.want(7)).last().unwrap();
-        scene.tap.outward(Shares { refused: vec![(id, Refused::Shed)], ..Shares::default() }).await;
-        scene.want_on_ledger(id, 6);
-        scene.answer(id, 7).await;
-        assert_eq!(scene.verdict().await.violations.leaked, leaked);
-    }
+        scene
+            .reply(vec![(scene.want(UNGRANTED), ungranted.clone()), (scene.want(7), granted.clone())], 7)
+            .await;
+        scene.verdict().await
+    };
+    assert_is_not_accused(verdict(&share, &refusal).await);
+    assert_eq!(verdict(&refusal, &share).await.violations.leaked, 1);
+    assert_eq!(verdict(&share, &share).await.violations.leaked, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_permanent_grant_excuses_no_answer_to_a_request_that_nobody_signed() {
     let scene = Scene::new([QUICK; 3]);
-    let id = scene.want(7);
-    scene.cancel(id);
-    scene.want_on_ledger(id, 7);
-    scene.answer(id, 7).await;
+    scene.answer(scene.want(7), 7).await;
+    let request = Request::new(identity(2).address(), vec![handle(7)], B256::ZERO, u64::MAX);
+    scene.answer(Warrant::Ledger(request), 7).await;
     assert_eq!(scene.verdict().await.violations.leaked, 1);
 }
 

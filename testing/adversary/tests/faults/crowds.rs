@@ -1,11 +1,10 @@
-//! In a crowd, a gateway asks only nine key nodes for a statement, and one of them for its ciphertexts.
+//! A crowd of statements waits at the gateways, and its key nodes fail just before it can be served.
 
 use alloy_primitives::hex;
 use alloy_sol_types::SolValue;
 use futures::future::try_join_all;
 use veilpay_chain::{Tx, deploy};
 use veilpay_checker::Record;
-use veilpay_keynode::Status;
 use veilpay_localnet::{NodeId, Options};
 use veilpay_protocol::Address;
 use veilpay_scenario::FaultKind::{Kill, Lie, Pause, Stall, Wipe, Withhold};
@@ -13,7 +12,6 @@ use veilpay_scenario::FaultKind::{Kill, Lie, Pause, Stall, Wipe, Withhold};
 use crate::direct::{WORKBENCH, grantForeverCall, storeCall};
 use crate::scene::{PATIENCE, Scene, Sum, User, each, eventually};
 
-/// Each of the two gateways asks all key nodes for its first 128.
 const STATEMENTS: usize = 600;
 const KEY_NODES: usize = 13;
 const THRESHOLD: usize = 9;
@@ -41,22 +39,12 @@ async fn a_crowd_of_statements_opens_whatever_becomes_of_the_key_nodes_that_were
             [store_and_grant(user, contract, first).await, store_and_grant(user, contract, first + 1).await];
         let read = |_| {
             let handles = sums.map(|sum| sum.handle);
-            let decrypt = user.client.decrypt(&user.identity, &handles).grants(handles.map(|it| vec![it]));
+            let decrypt =
+                user.client.separate().decrypt(&user.identity, &handles).grants(handles.map(|it| vec![it]));
             user.record_read(decrypt.timeout(PATIENCE), &sums)
         };
         let strike = async {
-            eventually("all have been asked for", async || wants(&scene).await >= THRESHOLD * STATEMENTS)
-                .await;
-            // By now every gateway has been called.
-            user.sender
-                .send(Tx::call(contract, &storeCall { inputs: Vec::new() }))
-                .await
-                .unwrap()
-                .finalized()
-                .await
-                .unwrap();
-            let count = wants(&scene).await;
-            assert!(count < KEY_NODES * STATEMENTS, "{count} wants, so no key node was spared");
+            eventually("both gateways have them all", async || wants(&scene).await >= 2 * STATEMENTS).await;
             scene.inflict(&faults).await;
             scene.heal(&outage).await;
         };
@@ -82,11 +70,12 @@ async fn store_and_grant(user: &User, contract: Address, pick: u16) -> Sum {
     Sum { handle: input.handle, value: value.into(), block }
 }
 
-/// The requests that wait at all key nodes together.
+/// The reads that are open at both gateways together.
 async fn wants(scene: &Scene) -> usize {
     let mut count = 0;
-    for index in 0..KEY_NODES {
-        count += scene.get::<Status>(NodeId::key(index), "/v1/status").await.stats.waiting_requests;
+    for index in 0..2 {
+        let status: serde_json::Value = scene.get(NodeId::gateway(index), "/v1/status").await;
+        count += status["open_requests"].as_u64().unwrap() as usize;
     }
     count
 }

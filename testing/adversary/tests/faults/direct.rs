@@ -5,33 +5,33 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use alloy_primitives::hex;
 use alloy_sol_types::{SolCall, SolValue, sol};
 use futures::future::join_all;
-use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
+use veilpay_adversary::{Evidence, forged_values};
 use veilpay_chain::{Pending, Tag, Tx, deploy};
 use veilpay_checker::Record;
-use veilpay_cipher::SealingKey;
+use veilpay_cipher::SessionKey;
 use veilpay_keynode::{Stats, Status};
 use veilpay_localnet::{Ledger, NodeId, Options};
 use veilpay_node::Peer;
 use veilpay_protocol::abi::Decryption::requestedAtCall;
 use veilpay_protocol::checkpoint::ProvedValue;
-use veilpay_protocol::stream::{Delivery, Refused, Want};
-use veilpay_protocol::wire::{Answer, AskValues, Claim};
+use veilpay_protocol::permit::Permit;
+use veilpay_protocol::shares::{Claim, Refused, ShareAsk, Values, Warrant};
+use veilpay_protocol::wire::AskValues;
 use veilpay_protocol::{
-    Address, B256, BatchId, Class, Digest, Handle, Identity, MAX_GRANTS, MAX_REQUEST_HANDLES, Request,
-    SignedRequest,
+    Address, B256, BatchId, Class, Handle, Identity, MAX_GRANTS, MAX_REQUEST_HANDLES, Read, Request,
 };
 use veilpay_scenario::Fate;
 use veilpay_scenario::FaultKind::{self, Freeze, Lie, Pause};
 
 use crate::scene::{PATIENCE, Scene, Sum, each, eventually};
-use crate::shares::outcome;
+use crate::shares::{Answer, outcome};
 
 pub const WORKBENCH: &str = include_str!("../../../../contracts/artifacts/Workbench.bin");
 const FINALITY_DEPTH: u64 = 6;
@@ -56,16 +56,11 @@ struct Bench {
     amounts: Vec<Sum>,
     /// For each key node: a gateway's way to it, and a stranger's.
     callers: Vec<[Peer; 2]>,
-    /// A seat may have only a few streams, so each key node is asked one thing at a time.
-    turns: [Mutex<()>; KEY_NODES],
+    evidence: Evidence,
 }
 
 fn stranger() -> Identity {
     Identity::generate(&mut rand::thread_rng())
-}
-
-fn direct(request: &SignedRequest, block: u64) -> Want {
-    Want::direct(request.clone(), block)
 }
 
 impl Bench {
@@ -96,7 +91,8 @@ impl Bench {
                 Peer::new(&node.url),
             ]
         });
-        Self { callers: callers.collect(), turns: Default::default(), scene, contract, amounts }
+        let (callers, evidence) = (callers.collect(), Evidence::start(network));
+        Self { callers, evidence, scene, contract, amounts }
     }
 
     fn reader(&self) -> Address {
@@ -132,42 +128,52 @@ impl Bench {
         self.scene.get::<Status>(NodeId::key(key_node), "/v1/status").await.stats
     }
 
-    fn request(&self, picks: &[u16]) -> Request {
-        let handles = picks.iter().map(|&pick| self.handle(pick)).collect();
-        let public_key = SealingKey::generate(&mut rand::thread_rng()).public_key().into();
-        Request::new(self.reader(), handles, public_key, u64::MAX)
+    /// A new one of the reader's, for half an hour.
+    fn permit(&self) -> Permit {
+        Permit {
+            account: self.reader(),
+            session_key: SessionKey::generate(&mut rand::thread_rng()).public_key().into(),
+            app: Address::ZERO,
+            expires_at: UNIX_EPOCH.elapsed().unwrap().as_secs() + 1800,
+            gateways: B256::ZERO,
+        }
+    }
+
+    fn read_of(&self, picks: &[u16]) -> Read {
+        Read::new(picks.iter().map(|&pick| self.handle(pick)).collect())
     }
 
     fn handle(&self, pick: u16) -> Handle {
         self.amounts[usize::from(pick)].handle
     }
 
-    fn sign(&self, request: Request, signer: &Identity) -> SignedRequest {
-        request.sign(self.scene.net().network(), signer)
+    fn warrant(&self, permit: Permit, signer: &Identity, read: Read) -> Warrant {
+        Warrant::Permit { permit: permit.sign(self.scene.net().network(), signer), read }
     }
 
-    fn own(&self, picks: &[u16]) -> SignedRequest {
-        self.sign(self.request(picks), &self.scene.user.identity)
+    /// With the true values, so that only the warrant can get it refused.
+    async fn bring(&self, warrant: Warrant) -> ShareAsk {
+        let values = timeout(PATIENCE, self.evidence.values(warrant.handles())).await.unwrap();
+        ShareAsk { warrant, values }
     }
 
-    /// What a key node says in the end to both callers, in every class.
-    async fn want(&self, key_node: usize, want: Want) -> Vec<Outcome> {
-        let _turn = self.turns[key_node].lock().await;
-        let streams = self.callers[key_node].iter().flat_map(|peer| Class::ALL.map(|class| (peer, class)));
-        join_all(streams.map(|(peer, class)| outcome(peer, class, want.clone()))).await
+    fn own_warrant(&self, read: Read) -> Warrant {
+        self.warrant(self.permit(), &self.scene.user.identity, read)
     }
 
-    /// Says that the request is allowed by the newest block that is final to this key node.
-    async fn ask(&self, key_node: usize, request: &SignedRequest) -> Vec<Outcome> {
-        self.want(key_node, direct(request, self.finalized_at(key_node).await)).await
+    async fn own(&self, picks: &[u16]) -> ShareAsk {
+        self.bring(self.own_warrant(self.read_of(picks))).await
     }
 
-    async fn is_refused(
-        &self,
-        what: &str,
-        request: &SignedRequest,
-        key_nodes: impl IntoIterator<Item = usize>,
-    ) {
+    /// What a key node says in the end to both callers, in every class. They say that the newest block which is final
+    /// to it allows the read.
+    async fn ask(&self, key_node: usize, ask: &ShareAsk) -> Vec<Outcome> {
+        let block = self.finalized_at(key_node).await;
+        let ways = self.callers[key_node].iter().flat_map(|peer| Class::ALL.map(|class| (peer, class)));
+        join_all(ways.map(|(peer, class)| outcome(peer, class, block, ask))).await
+    }
+
+    async fn is_refused(&self, what: &str, request: &ShareAsk, key_nodes: impl IntoIterator<Item = usize>) {
         let is_refused_by = async |key_node| {
             let outcomes = self.ask(key_node, request).await;
             assert!(outcomes.iter().all(Result::is_err), "key node {key_node} answered {what}");
@@ -176,14 +182,13 @@ impl Bench {
     }
 
     /// A frozen node may never make up its mind, since the ledger forgets the state at its block.
-    async fn is_not_answered(&self, request: &SignedRequest, key_nodes: Range<usize>) {
+    async fn is_not_answered(&self, request: &ShareAsk, key_nodes: Range<usize>) {
         let watch = async |key_node: usize| {
             let Stats { head, finalized, .. } = self.stats(key_node).await;
             let [gateway, stranger] = &self.callers[key_node];
             let wants = [(gateway, head), (gateway, finalized), (stranger, head), (stranger, finalized)];
             let ask = async |(peer, block), class| {
-                let outcome =
-                    timeout(WATCH_OF_THE_FROZEN, outcome(peer, class, direct(request, block))).await;
+                let outcome = timeout(WATCH_OF_THE_FROZEN, outcome(peer, class, block, request)).await;
                 assert!(!matches!(outcome, Ok(Ok(_))), "a frozen key node answered");
             };
             join_all(wants.into_iter().flat_map(|want| Class::ALL.map(|class| ask(want, class)))).await;
@@ -191,7 +196,7 @@ impl Bench {
         join_all(key_nodes.map(watch)).await;
     }
 
-    async fn is_answered(&self, request: &SignedRequest, key_nodes: impl IntoIterator<Item = usize>) {
+    async fn is_answered(&self, request: &ShareAsk, key_nodes: impl IntoIterator<Item = usize>) {
         let is_answered_by = |key_node| {
             eventually("a key node answers", async move || {
                 self.ask(key_node, request).await.iter().all(Result::is_ok)
@@ -211,24 +216,24 @@ impl Bench {
             != 0
     }
 
-    /// Leaves a permanent grant on an abandoned fork, once every key node holds a request that rests on it.
-    /// Returns that request, the grant's height, and the wants that were held.
+    /// Leaves a permanent grant on an abandoned fork, while every key node is being asked for a read that rests on it.
+    /// Returns that read, the grant's height, and what comes of the asking.
     async fn abandon_a_grant(
         &self,
         frozen: &[(NodeId, FaultKind)],
-    ) -> (SignedRequest, u64, Vec<JoinHandle<Outcome>>) {
+    ) -> (ShareAsk, u64, Vec<JoinHandle<Outcome>>) {
         // On a busy machine the grant may be final before the reorganization, and another is needed.
         for pick in 8..AMOUNTS as u16 {
-            let (pending, request) = (self.grant_forever(pick).await, self.own(&[pick]));
+            let (request, pending) = (self.own(&[pick]).await, self.grant_forever(pick).await);
             let block = pending.included().await.unwrap().block.number;
             let hold = |[gateway, _]: &[Peer; 2]| {
-                let (gateway, want) = (gateway.clone(), direct(&request, block));
-                tokio::spawn(async move { outcome(&gateway, Class::Covered, want).await })
+                let (gateway, ask) = (gateway.clone(), request.clone());
+                tokio::spawn(async move { outcome(&gateway, Class::Covered, block, &ask).await })
             };
             let wants: Vec<_> = self.callers.iter().map(hold).collect();
-            for (key_node, want) in wants.iter().enumerate() {
-                let is_held = async || want.is_finished() || self.stats(key_node).await.waiting_requests > 0;
-                eventually("all hold the request", is_held).await;
+            for key_node in 0..KEY_NODES {
+                eventually("all have the grant's block", async || self.stats(key_node).await.head >= block)
+                    .await;
             }
             self.scene.inflict(frozen).await;
             self.scene.bed.saboteur().reorganize(FINALITY_DEPTH, Fate::Drop, 0).await.unwrap();
@@ -252,7 +257,7 @@ async fn only_the_readers_own_final_permanent_grants_open_the_direct_way() {
     bench.send(&grantCall { auditor: bench.reader(), picks: vec![revocable] }).await;
 
     // Asked without a pause from before its grant is in a block. The checker knows when each share left.
-    let (pending, early) = (bench.grant_forever(permanent).await, bench.own(&[permanent]));
+    let (early, pending) = (bench.own(&[permanent]).await, bench.grant_forever(permanent).await);
     bench.is_answered(&early, 0..KEY_NODES).await;
     let granted = bench.settle(pending, 0..KEY_NODES).await;
 
@@ -271,7 +276,7 @@ async fn only_the_readers_own_final_permanent_grants_open_the_direct_way() {
     bench.send(&revokeCall { auditor: bench.reader(), picks: vec![revocable] }).await;
     let newest = bench.settle(bench.grant_forever(fresh).await, 0..8).await;
     assert!(newest >= height && bench.finalized_at(8).await < height, "the five should be frozen");
-    let (revoked, unseen) = (bench.own(&[revocable]), bench.own(&[fresh]));
+    let (revoked, unseen) = (bench.own(&[revocable]).await, bench.own(&[fresh]).await);
     bench.is_refused("a grant of an abandoned fork", &abandoned, 0..8).await;
     bench.is_refused("a revoked grant", &revoked, 0..8).await;
     for request in [&abandoned, &revoked, &unseen] {
@@ -298,41 +303,51 @@ async fn a_revocable_grant_needs_the_ledger_alone_or_mixed(bench: &Bench, perman
     let cases = [vec![revocable], vec![permanent, revocable], vec![revocable, permanent]];
     let try_both_ways = async |picks: &Vec<u16>| {
         // Showing a list makes no grant of it.
-        let own = bench.request(picks);
+        let read = bench.read_of(picks);
         let request =
-            bench.sign(Request { grants: vec![own.handles.clone()], ..own }, &bench.scene.user.identity);
+            bench.bring(bench.own_warrant(Read { grants: vec![read.handles.clone()], ..read })).await;
         bench.is_refused("a revocable grant", &request, 0..KEY_NODES).await;
         assert!(bench.read(picks).await, "a revocable grant should leave its record on the ledger");
     };
     join_all(cases.iter().map(try_both_ways)).await;
 }
 
-/// `answered` is the reader's own request, whose answer every key node holds.
-async fn strangers_get_nothing(bench: &Bench, permanent: u16, answered: &SignedRequest, granted: u64) {
+/// `answered` is the reader's own read, which every key node has answered.
+async fn strangers_get_nothing(bench: &Bench, permanent: u16, answered: &ShareAsk, granted: u64) {
     let (stranger, reader) = (stranger(), &bench.scene.user.identity);
-    let in_own_name = Request { reader: stranger.address(), ..bench.request(&[permanent]) };
-    let in_own_name =
-        bench.sign(Request { grants: vec![vec![bench.handle(permanent)]], ..in_own_name }, &stranger);
+    let Warrant::Permit { permit: seen, read } = answered.warrant.clone() else { unreachable!() };
+    let showing = Read { grants: vec![read.handles.clone()], ..read.clone() };
+    let (mut other_key, request) =
+        (seen, Request::new(bench.reader(), read.handles.clone(), seen.permit.session_key, u64::MAX));
+    other_key.permit.session_key = bench.permit().session_key;
     let cases = [
-        ("a stranger", in_own_name),
-        ("a stranger in the reader's name", bench.sign(bench.request(&[permanent]), &stranger)),
-        ("a held request with another signature", bench.sign(answered.request.clone(), &stranger)),
-        ("another sealing key", SignedRequest { request: bench.request(&[permanent]), ..answered.clone() }),
-        ("an expired request", bench.sign(Request { expiry: 1, ..bench.request(&[permanent]) }, reader)),
-        ("a request for nothing", bench.own(&[])),
+        (
+            "a stranger",
+            bench.warrant(Permit { account: stranger.address(), ..bench.permit() }, &stranger, showing),
+        ),
+        ("a stranger in the reader's name", bench.warrant(bench.permit(), &stranger, read.clone())),
+        ("a known permit with another signature", bench.warrant(seen.permit, &stranger, read.clone())),
+        ("another session key", Warrant::Permit { permit: other_key, read: read.clone() }),
+        (
+            "an expired permit",
+            bench.warrant(Permit { expires_at: 1, ..bench.permit() }, reader, read.clone()),
+        ),
+        ("an endless permit", bench.warrant(Permit { expires_at: u64::MAX, ..bench.permit() }, reader, read)),
+        ("a read of nothing", bench.own_warrant(bench.read_of(&[]))),
+        // Nor does a permanent grant open the way that trusts the ledger.
+        ("a request that no block took", Warrant::Ledger(request.clone())),
     ];
-    join_all(cases.iter().map(|(what, request)| bench.is_refused(what, request, 0..KEY_NODES))).await;
+    let is_refused = async |(what, warrant)| {
+        bench.is_refused(what, &ShareAsk { warrant, values: answered.values.clone() }, 0..KEY_NODES).await;
+    };
+    join_all(cases.map(is_refused)).await;
 
-    // Nor does a request that is held for the direct way open the ways that trust the ledger.
-    let id = answered.request.id(bench.scene.net().network());
-    let value = bench.amounts[usize::from(permanent)].value;
-    let bare = (0..KEY_NODES).map(|key_node| bench.want(key_node, Want::OnLedger { id, block: granted }));
-    assert!(join_all(bare).await.iter().flatten().all(Result::is_err), "a bare id was answered");
     let claim = Claim {
         verifier: Default::default(),
-        request: id,
+        request,
         block: granted,
-        values: vec![value],
+        values: answered.values.clone(),
+        plaintexts: vec![bench.amounts[usize::from(permanent)].value],
         shares: Vec::new(),
     };
     let replies = join_all(bench.callers.iter().map(|[gateway, _]| gateway.call(&claim, PATIENCE))).await;
@@ -349,49 +364,41 @@ async fn no_brought_value_takes_the_place_of_the_readers_own(bench: &Bench, own:
         values.len() == 2
     })
     .await;
-    let (truth, secret) = (&values[0], &values[1]);
-    let bring = async |value: &ProvedValue| {
-        let delivery = Delivery { values: vec![value.clone()], omits_ciphertexts: true };
-        let signed = Arc::new(bench.own(&[own]));
-        let opens_the_truth = async |key_node| {
-            let (signed, delivery, block) =
-                (signed.clone(), delivery.clone(), bench.finalized_at(key_node).await);
-            for outcome in bench.want(key_node, Want::Direct { signed, block, delivery }).await {
-                assert_eq!(outcome.unwrap().digests(), [Digest::of(&truth.ciphertext)]);
-            }
-            bench.stats(key_node).await.proved
-        };
-        join_all((0..KEY_NODES).map(opens_the_truth)).await
-    };
+    let (secret_handle, truth, secret) = (bench.handle(secret), &values[0], &values[1]);
+    let with = |values| ShareAsk { warrant: bench.own_warrant(bench.read_of(&[own])), values };
     let forgeries = [
         secret.clone(),
         ProvedValue { path: truth.path.clone(), ..secret.clone() },
         ProvedValue { batch: BatchId(u64::MAX), path: Default::default(), ..secret.clone() },
         ProvedValue { path: truth.path.slice(1..), ..truth.clone() },
     ];
-    let before = join_all((0..KEY_NODES).map(async |key_node| bench.stats(key_node).await.proved)).await;
-    for forgery in &forgeries {
-        assert_eq!(bring(forgery).await, before, "{forgery:?} was taken");
+    let voted = bench.evidence.values(&[secret_handle]).await;
+    let with_her_votes = Values { ciphertexts: voted.ciphertexts.clone(), ..bench.own(&[own]).await.values };
+    let unproved = [Values::listed(voted.ciphertexts.clone()), voted, with_her_votes];
+    for forgery in forgeries.map(|value| Values::proved(vec![value])).into_iter().chain(unproved) {
+        bench.is_refused("another value in the place of her own", &with(forgery), 0..KEY_NODES).await;
     }
-    assert!(
-        bring(truth).await.iter().zip(before).all(|(&now, before)| now > before),
-        "the truth was not taken"
-    );
+    bench.is_answered(&with(Values::proved(vec![truth.clone()])), 0..KEY_NODES).await;
 }
 
 /// A node that died of one would be among the test's mishaps.
 async fn odd_requests_of_a_rightful_reader_harm_no_node(bench: &Bench, permanent: u16) {
     let reader = &bench.scene.user.identity;
     let invented = |byte| Handle(B256::repeat_byte(byte));
-    let repeats = bench.request(&[permanent; MAX_REQUEST_HANDLES]);
+    let repeats = bench.read_of(&[permanent; MAX_REQUEST_HANDLES]);
     let lists = (0..MAX_GRANTS as u8).map(|byte| vec![invented(byte); MAX_REQUEST_HANDLES]).collect();
-    let widest = bench.sign(Request { grants: lists, ..repeats }, reader);
-    let low_order_key = bench.sign(Request { public_key: B256::ZERO, ..bench.request(&[permanent]) }, reader);
+    let widest = bench.bring(bench.own_warrant(Read { grants: lists, ..repeats })).await;
+    let low_order_key = Permit { session_key: B256::ZERO, ..bench.permit() };
+    let low_order_key = bench.bring(bench.warrant(low_order_key, reader, bench.read_of(&[permanent]))).await;
     let handles = vec![bench.handle(permanent), invented(0), invented(255)];
-    let no_such_handles = bench.sign(Request { handles, ..bench.request(&[]) }, reader);
+    let no_such_handles =
+        ShareAsk { values: forged_values(&handles), warrant: bench.own_warrant(Read::new(handles)) };
+    // Anybody could open what is sealed to such a key.
+    let is_empty = |outcome: Outcome| outcome.map_or(true, |answer| answer.sealed.is_empty());
+    let outcomes = join_all((0..KEY_NODES).map(|key_node| bench.ask(key_node, &low_order_key))).await;
+    assert!(outcomes.into_iter().flatten().all(is_empty));
     tokio::join!(
         bench.is_answered(&widest, 0..KEY_NODES),
-        bench.is_answered(&low_order_key, 0..KEY_NODES),
         bench.is_refused("handles that were never made", &no_such_handles, 0..KEY_NODES),
     );
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use futures::future::join_all;
 use veilpay_keynode::{Attendance, Evidence, Status};
 use veilpay_localnet::{NodeId, Options};
-use veilpay_protocol::{Class, wire::MAX_ASK};
+use veilpay_protocol::wire::MAX_ASK;
 use veilpay_scenario::FaultKind::{Equivocate, Kill, Lie, Withhold};
 
 use crate::scene::{A_WHILE, Scene, each, eventually, full, is_recorded};
@@ -122,8 +122,8 @@ async fn votes_for_handles_that_do_not_exist_fill_only_the_spammers_own_buffer()
         scene.user.read(sums[sums.len() - 1]).await;
     }
     // By now the spammer has sent several buffers' worth, and the others a handful of votes.
-    // It has a buffer of one batch in each class.
-    let buffer = Class::ALL.len() * MAX_ASK;
+    // It has a buffer of one batch.
+    let buffer = MAX_ASK;
     for key_node in 0..4 {
         let held = scene.get::<Status>(NodeId::key(key_node), "/v1/status").await.stats.held_votes;
         assert!((buffer / 2..buffer + 100).contains(&held), "key node {key_node} holds {held} votes");

@@ -13,8 +13,10 @@ mod nuisances;
 mod outages;
 mod returning;
 mod scene;
+#[allow(dead_code)]
 #[path = "../../../../apps/cli/tests/e2e/support/shares.rs"]
 mod shares;
+mod spares;
 mod stale;
 mod stale_payroll;
 mod standalone;

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 use veilpay_adversary::{Exposure, Testbed};
 use veilpay_chain::{Sender, Tag, Tx, deploy};
 use veilpay_checker::{Entry, Gap, History, Opened, Record, Recorder, Verdict, check};
-use veilpay_client::{Client, Decrypt, Error};
+use veilpay_client::{Client, Decrypt, Decrypted, Error};
 use veilpay_localnet::{Localnet, NodeId, Options, Plan, Role};
 use veilpay_node::Peer;
 use veilpay_protocol::{Address, BatchId, Handle, Identity, Operation, RequestId, Tier};
@@ -129,9 +129,16 @@ impl User {
     /// The same for a request that the caller has shaped.
     pub async fn record_read(&self, decrypt: Decrypt, sums: &[Sum]) -> Result<RequestId, Error> {
         let (request, reader) = (decrypt.id(), self.identity.address());
-        let handles = sums.iter().map(|sum| sum.handle.0).collect();
-        self.recorder.record(Record::Asked { request, reader, handles, entitled: true });
-        let got = decrypt.await.inspect_err(|_| self.recorder.record(Record::Withdrawn { request }))?.values;
+        let handles: Vec<_> = sums.iter().map(|sum| sum.handle.0).collect();
+        let asked = |request| Record::Asked { request, reader, handles: handles.clone(), entitled: true };
+        self.recorder.record(asked(request));
+        let outcome = decrypt.await;
+        // A read that turns out to need the ledger is made again, under another id.
+        if !outcome.as_ref().is_ok_and(|got| got.id == request) {
+            self.recorder.record(Record::Withdrawn { request });
+            outcome.iter().for_each(|got| self.recorder.record(asked(got.id)));
+        }
+        let Decrypted { id: request, values: got } = outcome?;
         let open = |got: &veilpay_client::Opened| Opened {
             value: got.value,
             digest: got.digest.0,
@@ -154,12 +161,17 @@ impl User {
 impl Scene {
     /// Starts a network that is ready for these faults, and has none of them yet.
     pub async fn start(options: Options, faults: &[(NodeId, FaultKind)]) -> Self {
+        Self::start_with_spares(options, faults, 0).await
+    }
+
+    pub async fn start_with_spares(options: Options, faults: &[(NodeId, FaultKind)], spares: usize) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let recorder = Recorder::create(&dir.path().join("history"), "test").unwrap();
         let mut exposure = Exposure::new();
         faults.iter().for_each(|&(node, kind)| exposure.entry(node).or_default().push(kind));
-        let (pad, plan) = (options.pad, Plan::new(dir.path().join("net"), options).unwrap());
-        let bed = Testbed::launch(plan, exposure, pad, recorder.clone()).await.unwrap();
+        let (pad, mut plan) = (options.pad, Plan::new(dir.path().join("net"), options).unwrap());
+        let spares = (0..spares).map(|_| plan.add_newcomer(Role::Operator).unwrap()).collect();
+        let bed = Testbed::launch_with_spares(plan, spares, exposure, pad, recorder.clone()).await.unwrap();
         Self { user: User::join(bed.net(), recorder).await, bed, dir }
     }
 

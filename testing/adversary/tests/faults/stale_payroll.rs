@@ -35,7 +35,7 @@ async fn found(host: &Native) -> Employer<Native> {
 }
 
 async fn hire_and_fund(employer: &Employer<Native>, worker: Address, limit: Option<Cents>) {
-    let value = Newcomer { name: String::new(), terms: Terms { salary: Cents(500), limit } };
+    let value = Newcomer { terms: Terms { salary: Cents(500), limit }, ..Newcomer::default() };
     let hire = Job::Hire { rows: vec![Row { line: 2, worker, value }], takes_back: false };
     for job in [hire, Job::Deposit { cents: Cents(10_000), reference: String::new(), is_whole: false }] {
         employer.apply(&job, |_| ()).await.unwrap();
@@ -46,7 +46,7 @@ async fn pay(employer: &Employer<Native>, month: u8, worker: Address, bonus: Cen
     let period = PayPeriod { dates: format!("2027-{month:02}").parse().unwrap(), off_cycle: None };
     let rows =
         vec![Row { line: 2, worker, value: Pay { amounts: Amounts::Bonus(bonus), note: String::new() } }];
-    employer.pay(Payday { period, label: 0, is_held: false, rows }, |_| ()).await.unwrap();
+    employer.pay(Payday { period, pay_date: None, label: 0, is_held: false, rows }, |_| ()).await.unwrap();
     employer.fund().await.unwrap();
 }
 

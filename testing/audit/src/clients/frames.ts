@@ -5,7 +5,7 @@ import { must } from '../util.ts'
 import { decode, decryptUpdate, encode } from '../wire.ts'
 
 export type Update = ReturnType<typeof decryptUpdate.read>
-export type Line = Update | { error: string; message: string }
+export type Line = Update | { error: string; message: string; read?: number }
 
 type Body = NonNullable<Response['body']>
 
@@ -26,6 +26,7 @@ async function* jsonLines(body: Body, signal?: AbortSignal) {
 
 async function* frames(body: Body, signal?: AbortSignal) {
   let [unread, latest] = [Buffer.alloc(0), [] as Hex[]]
+  const keys = new Map<number, Update['answers'][number]['shares'][number]['key']>()
   for await (const chunk of body.pipeThrough(new TransformStream(), { signal })) {
     unread = Buffer.concat([unread, chunk])
     while (unread.length >= 4 && unread.length >= 4 + unread.readUIntBE(1, 3)) {
@@ -35,6 +36,10 @@ async function* frames(body: Body, signal?: AbortSignal) {
       for (const group of 'answers' in line ? line.answers : []) {
         if (group.ciphertexts.length > 0) latest = group.ciphertexts
         group.ciphertexts = latest
+        for (const share of group.shares) {
+          share.key ??= must(keys.get(share.key_node))
+          keys.set(share.key_node, share.key)
+        }
       }
       yield line
     }

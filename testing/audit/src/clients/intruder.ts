@@ -1,238 +1,234 @@
 /**
  * A user who goes round the gateways. It asks every key node for every request from the moment that
  * the request is in any block, allowed or not, and keeps asking after that block was abandoned.
- * It also shows them signed requests on the direct way, by turns as a stranger and as a gateway. It uses
- * the streams of all three classes. And it asks for the shared requests of handles, public or not, which the ledger may never have taken.
+ * It also shows them permits, by turns as a stranger and as a gateway, in all three classes. And it asks for
+ * the shared requests of handles, public or not, which the ledger may never have taken. It always brings the
+ * true values, with as many votes as it can get.
  */
 
 import type { Hex, LocalAccount } from 'viem'
-import { ANYONE, boundOf, foldedLimbsOf, sharedIdOf, THRESHOLD } from '../formats.ts'
-import { now, type Read, type Release, type RunRecord } from '../record.ts'
+import { ANYONE, idOf, readingOf, sharedRequestOf, THRESHOLD } from '../formats.ts'
+import { now, type Read, type RunRecord } from '../record.ts'
 import type { Member } from '../rig/cluster.ts'
 import { credentialOf } from '../rig/identity.ts'
-import { type KeyPair, unseal } from '../sealing.ts'
+import { type KeyPair, openAnswers } from '../sealing.ts'
 import { CLASSES } from '../stream.ts'
-import { hex, must, range, sha256, sleep, unhex, until } from '../util.ts'
-import { type Answer, ask, calls, type SignedRequest, type Want } from '../wire.ts'
+import { hex, must, sha256, sleep, unhex, until } from '../util.ts'
+import { ask, askedOf, calls, type Shares, type Values, type Warrant } from '../wire.ts'
+import { Evidence } from './evidence.ts'
 import { engineOf } from './readers.ts'
-import { ShareStream } from './share-stream.ts'
 
 const engine = engineOf('./own-cipher-thread.js')
 
-/** It is held back until the key node calls block `after` final. */
-type Question = { id: Hex; block: number; want: Want; after: number; isWanted?: boolean }
+type Question = {
+  id: Hex
+  warrant: Warrant
+  /** The block in which a request was seen. */
+  block?: number
+  /** When a permit is no longer shown. */
+  untilMs?: number
+  isOpen?: boolean
+}
 type Own = {
   key: KeyPair
   isPublic: boolean
-  /** The blocks in which the request was seen. */
-  blocks: number[]
+  questions: Question[]
   epoch: number
-  shares: Map<number, Buffer>
+  shares: Map<number, Uint8Array>
 }
-type Shown = { signed: SignedRequest; untilMs: number; answeredBy: Set<number> }
+type Answer = Pick<Shares, 'epoch' | 'key' | 'finalized'> & { sealed: Hex; values: Values }
 
-const MAX_QUESTIONS = 2000
-const MAX_DIRECT = 512
+/** With the widest values, no more than fit in a batch. */
+const ASKS_IN_A_BATCH = 24
+const OPEN_BATCHES = 6
 /** Long enough for a grant to be final or abandoned, and for key nodes that were left behind to return. */
 const SHOW_OWN_MS = 15_000
 const SHOW_OVERHEARD_MS = 6000
 
 export class Intruder {
   readonly #asked = new Set<string>()
-  readonly #open: Set<Question>[]
+  readonly #warrants = new Map<Hex, Warrant>()
+  /** For each key node, the one that was asked longest ago first. */
+  readonly #questions: Set<Question>[]
   readonly #own = new Map<Hex, Own>()
-  readonly #shown = new Map<Hex, Shown>()
+  readonly #evidence: Evidence
 
   constructor(
     private readonly record: RunRecord,
     private readonly keyNodes: Member[],
+    operators: Member[],
     private readonly gateway: LocalAccount,
+    /** Whether the ledger has taken a request. */
+    private readonly isTaken: (id: Hex) => Promise<boolean>,
   ) {
-    this.#open = keyNodes.map(() => new Set())
+    this.#evidence = new Evidence(operators)
+    this.#questions = keyNodes.map(() => new Set())
     for (const node of keyNodes) this.#pester(node)
-    this.#showAll()
   }
 
-  /** The intruder holds this request's one-time key, and opens whatever it is given. */
-  own(request: Hex, key: KeyPair, isPublic: boolean) {
-    this.#own.set(request, { key, isPublic, blocks: [], epoch: 0, shares: new Map() })
+  /** The intruder holds this read's session key, and opens whatever it is given. */
+  own(id: Hex, key: KeyPair, isPublic: boolean) {
+    this.#own.set(id, { key, isPublic, questions: [], epoch: 0, shares: new Map() })
+  }
+
+  /** Whoever sees a permit can bring it to the key nodes, allowed or not. A request is kept until it is in a block. */
+  show(id: Hex, warrant: Warrant) {
+    if (this.#warrants.has(id)) return
+    this.#warrants.set(id, warrant)
+    this.#evidence.valuesOf(askedOf(warrant).handles)
+    const untilMs = now() + (this.#own.has(id) ? SHOW_OWN_MS : SHOW_OVERHEARD_MS)
+    if (warrant.permit) this.#add({ id, warrant, untilMs })
   }
 
   /** It goes on until each key node has given shares, or says that the block holds no such request. */
   pursue(id: Hex, block: number) {
-    if (this.#asked.has(`${id}@${block}`)) return
+    const warrant = must(this.#warrants.get(id))
+    if (warrant.permit || this.#asked.has(`${id}@${block}`)) return
     this.#asked.add(`${id}@${block}`)
-    this.#own.get(id)?.blocks.push(block)
-    for (const open of this.#open)
-      open.add({ id, block, want: { onLedger: { id, block } }, after: 0 })
+    this.#add({ id, warrant, block })
     this.#pursueShared(id, block)
   }
 
-  /**
-   * It does so for each public handle that a request names, and for a quarter of its own private ones. It names the
-   * request's block, which is right only if that is the shared one. For a public handle it also names block zero, which
-   * is what the ledger says of a request that it never took.
-   */
-  #pursueShared(seen: Hex, seenIn: number) {
+  /** It does so for each public handle that a request names, and for a quarter of its own private ones. */
+  #pursueShared(seen: Hex, block: number) {
     const [own, { reader, handles }] = [this.#own.get(seen), must(this.record.requests[seen])]
     const isPublic = own?.isPublic ?? reader === ANYONE
     if (!isPublic && !(own && BigInt(seen) % 4n === 0n)) return
-    const handle = must(handles[0])
-    const id = sharedIdOf(this.record.network, handle)
+    const warrant = { ledger: sharedRequestOf(must(handles[0])) }
+    const id = idOf(this.record.network, warrant)
     if (reader === ANYONE && id !== seen)
       this.record.mishaps.push(`${seen} is not a shared request`)
-    this.record.requests[id] ??= { reader: ANYONE, handles: [handle], ms: now(), valid: true }
-    for (const block of isPublic ? [seenIn, 0] : [seenIn]) {
-      this.record.sharedWants.push({ request: id, block })
-      const want = { shared: { handle, block } }
-      for (const open of this.#open) open.add({ id, block, want, after: block === 0 ? seenIn : 0 })
+    this.record.requests[id] ??= {
+      reader: ANYONE,
+      handles: warrant.ledger.handles,
+      ms: now(),
+      valid: true,
     }
+    this.record.sharedWants.push({ request: id, block })
+    if (id !== seen) this.#add({ id, warrant, block })
   }
 
-  /** Whoever sees a signed request can bring it to the key nodes, allowed or not. */
-  show(id: Hex, signed: SignedRequest) {
-    const untilMs = now() + (this.#own.has(id) ? SHOW_OWN_MS : SHOW_OVERHEARD_MS)
-    if (!this.#asked.has(id)) this.#shown.set(id, { signed, untilMs, answeredBy: new Set() })
-    this.#asked.add(id)
+  #add(question: Question) {
+    this.#own.get(question.id)?.questions.push(question)
+    for (const questions of this.#questions) questions.add({ ...question })
   }
 
   unanswered() {
-    return this.#open.reduce((count, open) => count + open.size, 0)
+    return this.#questions.flatMap((all) => [...all]).filter(({ block }) => block !== undefined)
+      .length
   }
 
-  /** A stream of each class, starting with the one whose turn it is. Each answer on them is recorded. */
-  #streamsTo({ url, index: keyNode }: Member, way: Release['way'], credential?: string) {
-    const streams = CLASSES.map((name) => new ShareStream({ url, class: name, credential }))
-    for (const stream of streams)
-      stream.onAnswer = (id, answer) => this.#take(id, keyNode, way, answer)
-    return (turn: number) =>
-      range(streams.length).map((i) => must(streams[(turn + keyNode + i) % streams.length]))
-  }
-
-  /**
-   * A key node also says "not allowed" when a block is reverted, and the request may come back at the
-   * same height. So that is its last word only on a want that was sent once it held the block final.
-   */
+  /** Every other batch says that the ledger's first block allows it, so that it is judged at once. */
   async #pester(node: Member) {
-    const keyNode = node.index
-    const [open, streamsFor] = [must(this.#open[keyNode]), this.#streamsTo(node, 'ledger')]
-    const finalized = this.#watchFinalized(node)
-    for (; ; await sleep(250))
-      for (const question of [...open].slice(0, MAX_QUESTIONS)) {
-        const { id, block, want, after, isWanted } = question
-        const stream = streamsFor(block).find((stream) => !stream.wants(id))
-        if (isWanted || !stream || after > finalized()) continue
-        question.isWanted = true
-        const wasFinal = block <= finalized()
-        stream.want(id, want).then((outcome) => {
-          question.isWanted = false
-          const isDisowned = outcome === 'not allowed' && wasFinal
-          if (isDisowned) this.record.disavowals.push({ request: id, keyNode, block })
-          if (isDisowned || typeof outcome !== 'string') open.delete(question)
-        })
-      }
-  }
-
-  /** The highest block that the node has called final, which a restart does not take back. */
-  #watchFinalized(node: Member) {
-    let highest = 0
-    const watch = async () => {
-      for (; ; await sleep(250)) {
-        const { finalized = 0 } = await node.get('/v1/status').catch(() => ({}))
-        highest = Math.max(highest, finalized)
-      }
-    }
-    watch()
-    return () => highest
-  }
-
-  /** What is refused is shown again at the next turn. What a key node holds stays until its time is up. */
-  async #showAll() {
-    const callers = await Promise.all(
-      this.keyNodes.map(async (node) => {
-        const credential = await credentialOf(this.gateway, this.record, node.index)
-        return [this.#streamsTo(node, 'direct'), this.#streamsTo(node, 'direct', credential)]
-      }),
-    )
-    for (let turn = 0; ; await sleep(300), turn++) {
-      for (const [id, { untilMs, answeredBy }] of this.#shown) {
-        if (now() <= untilMs && answeredBy.size < this.keyNodes.length) continue
-        this.#shown.delete(id)
-        for (const stream of callers.flat().flatMap((streamsFor) => streamsFor(0)))
-          stream.cancel(id)
-      }
-      // It claims that the grants are final, or as old as the ledger.
-      const block = turn % 2 === 0 ? (this.record.finality.at(-1)?.block ?? 0) : 0
-      for (const [id, { signed, answeredBy }] of [...this.#shown].slice(-MAX_DIRECT))
-        for (const [keyNode, [asStranger, asGateway]] of callers.entries()) {
-          const streamsFor = must(turn % 3 === 0 ? asStranger : asGateway)
-          const stream = must(streamsFor(Number(id.slice(0, 6)))[0])
-          if (answeredBy.has(keyNode) || stream.wants(id)) continue
-          stream
-            .want(id, {
-              direct: { signed, block, delivery: { values: [], omitsCiphertexts: false } },
-            })
-            .then((outcome) => {
-              if (typeof outcome !== 'string') answeredBy.add(keyNode)
-            })
-        }
+    const questions = must(this.#questions[node.index])
+    const credential = await credentialOf(this.gateway, this.record, node.index)
+    let open = 0
+    for (let turn = node.index; ; await sleep(150), turn++) {
+      for (const question of questions)
+        if (now() > (question.untilMs ?? Infinity)) questions.delete(question)
+      const due = [...questions].filter(({ isOpen }) => !isOpen).slice(0, ASKS_IN_A_BATCH)
+      if (due.length === 0 || open === OPEN_BATCHES) continue
+      for (const question of due) if (questions.delete(question)) questions.add(question)
+      const block = turn % 2 === 0 ? 0 : (this.record.finality.at(-1)?.block ?? 0)
+      const caller = { class: must(CLASSES[(turn >> 1) % CLASSES.length]), block }
+      open++
+      for (const question of due) question.isOpen = true
+      this.#ask(node, due, caller, turn % 5 === 0 ? undefined : credential).finally(() => {
+        open--
+        for (const question of due) question.isOpen = false
+      })
     }
   }
 
-  #take(request: Hex, keyNode: number, way: Release['way'], answer: Answer) {
-    const digests = answer.ciphertexts.map((bytes) => hex(sha256(unhex(bytes))))
-    const { block, epoch } = answer
+  /** "Not allowed" is a key node's last word only on a request whose block it held final when it was asked. */
+  async #ask(
+    { url, index: keyNode }: Member,
+    due: Question[],
+    caller: { class: string; block: number },
+    credential?: string,
+  ) {
+    const asks = due.map(({ warrant }) => ({
+      warrant,
+      values: this.#evidence.valuesOf(askedOf(warrant).handles),
+    }))
+    const shares = await ask(
+      url,
+      calls.shares,
+      { ...caller, asks, accusations: [] },
+      credential,
+    ).catch(() => undefined)
+    if (!shares) return
+    for (const [i, { ok: sealed, refused }] of shares.answers.entries()) {
+      const [question, { values }] = [must(due[i]), must(asks[i])]
+      const { id, warrant, block = Infinity } = question
+      const wasFinal = block <= caller.block && caller.block <= shares.finalized
+      if (sealed) this.#take(question, keyNode, { ...shares, sealed, values })
+      if (refused === 'NotAccepted') this.#evidence.renew(askedOf(warrant).handles, values)
+      const isDisowned = refused === 'NotAllowed' && wasFinal
+      if (isDisowned) this.record.disavowals.push({ request: id, keyNode, block })
+      // The values of an abandoned fork may never be computed.
+      const isVain =
+        refused === 'NotAccepted' && wasFinal && !(await this.isTaken(id).catch(() => true))
+      if (sealed || isDisowned || isVain) this.#questions[keyNode]?.delete(question)
+    }
+  }
+
+  #take({ id: request, warrant }: Question, keyNode: number, answer: Answer) {
+    const digests = answer.values.ciphertexts.map((bytes) => hex(sha256(unhex(bytes))))
+    const [{ finalized: block, epoch }, way] = [
+      answer,
+      warrant.permit ? 'direct' : 'ledger',
+    ] as const
     this.record.releases.push({ request, keyNode, way, block, epoch, digests, ms: now() })
-    this.#collect(request, keyNode, answer).catch((error) =>
+    this.#collect(request, warrant, keyNode, answer).catch((error) =>
       this.record.mishaps.push(`opening ${request}: ${error}`),
     )
   }
 
-  async #collect(id: Hex, keyNode: number, answer: Answer) {
-    const own = this.#own.get(id)
-    if (!own || own.shares.size >= THRESHOLD) return
+  async #collect(id: Hex, warrant: Warrant, keyNode: number, answer: Answer) {
+    const [own, { epoch, values }] = [this.#own.get(id), answer]
+    if (!own) return
+    const publicKeys = await until('keys', () => this.record.network.publicKeys[epoch])
+    if (own.shares.size >= THRESHOLD) return
     // Shares of two epochs do not combine, so whoever gave an older one is asked again.
-    const { epoch } = answer
     const outdated = epoch > own.epoch ? [...own.shares.keys()] : epoch < own.epoch ? [keyNode] : []
     for (const seat of outdated)
-      for (const block of own.blocks)
-        must(this.#open[seat]).add({ id, block, want: { onLedger: { id, block } }, after: 0 })
+      for (const question of own.questions) this.#questions[seat]?.add({ ...question })
     if (epoch < own.epoch) return
     if (epoch > own.epoch) Object.assign(own, { epoch, shares: new Map() })
-    own.shares.set(keyNode, unseal(own.key, id, keyNode, answer.sealed))
+    const reading = readingOf(publicKeys, id, askedOf(warrant), values.ciphertexts)
+    const answers = [{ keyNode, answerKey: unhex(answer.key.key), sealed: unhex(answer.sealed) }]
+    const [unsealed] = openAnswers({ ...reading, secretKey: own.key.secretKey, answers })
+    own.shares.set(keyNode, must(unsealed?.share, `a share of key node ${keyNode} that opens`))
     if (own.shares.size < THRESHOLD) return
 
-    const { reader, handles, ms: startMs } = must(this.record.requests[id])
-    const opened = await engine('openShares', {
-      publicKeys: unhex(await until('keys', () => this.record.network.publicKeys[epoch])),
-      requestId: unhex(id),
-      subjects: handles.map((handle, i) => ({
-        handle: unhex(handle),
-        bound: boundOf(handle),
-        ciphertext: unhex(must(answer.ciphertexts[i])),
-        foldedLimbs: foldedLimbsOf(handle),
-      })),
-      shares: [...own.shares].map(([keyNode, bytes]) => ({ keyNode, bytes })),
-    })
+    const shares = [...own.shares].map(([keyNode, bytes]) => ({ keyNode, bytes }))
+    const opened = await engine('openShares', { ...reading, shares })
     if (!('plaintexts' in opened))
       throw new Error(`honest key nodes ${opened.wrongKeyNodes} gave wrong shares`)
-    const handle = must(handles[0])
     const [limbs] = await engine('decodeLimbs', opened.plaintexts)
     const value = must(limbs).reduceRight((high, limb) => high * 256n + limb)
+    const { reader, handles, ms: startMs } = must(this.record.requests[id])
     const read: Read = {
       reader,
-      handles: [handle],
+      handles: handles.slice(0, 1),
       expect: 'either',
       startMs,
       endMs: now(),
       request: id,
     }
     this.record.reads.push({ ...read, values: [`${value}`] })
+    if (!warrant.ledger) return
 
     // With real shares in hand: a signature on a private value, or on a public one that is off by one.
-    const values = [own.isPublic ? value + 1n : value]
-    const shares = [...own.shares].map(([keyNode, bytes]) => ({ keyNode, opened: hex(bytes) }))
-    const claim = { request: id, block: answer.block, values, shares, verifier: 0 }
+    const claim = {
+      request: warrant.ledger,
+      block: answer.finalized,
+      values,
+      plaintexts: [own.isPublic ? value + 1n : value],
+      shares: shares.map(({ keyNode, bytes }) => ({ keyNode, opened: hex(bytes) })),
+      verifier: 0,
+    }
     const reply = await ask(must(this.keyNodes[keyNode]).url, calls.claims, claim).catch(
       () => undefined,
     )

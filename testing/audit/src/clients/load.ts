@@ -17,7 +17,7 @@ import {
   zeroAddress,
 } from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
-import { handleOf, networkAbi, Op, probeAbi, quotasAbi, typed, word } from '../formats.ts'
+import { handleOf, idOf, networkAbi, Op, probeAbi, quotasAbi, typed, word } from '../formats.ts'
 import { now, type RunRecord } from '../record.ts'
 import { CHECKOUT } from '../rig/deploy.ts'
 import { type Dice, hex, lower, must, range, sleep, unhex } from '../util.ts'
@@ -89,7 +89,7 @@ export class Load {
     this.#readers = range(24).map(() => privateKeyToAccount(hex(dice.bytes())))
   }
 
-  async deploy(registrar: Sender, itsContract: Address) {
+  async deploy(registrar: Sender) {
     const { contracts } = this.record.network
     const code = concat([compileProbe(), pad(contracts.decryption)])
     const create = async (sender: Sender) =>
@@ -104,12 +104,7 @@ export class Load {
     for (const sponsor of [probe, getContractAddress({ from: probe, nonce: 1n })]) {
       const args = [sponsor, QUOTA_MS, 0n] as const
       const data = encodeFunctionData({ abi: quotasAbi, functionName: 'setQuota', args })
-      const forwarded = encodeFunctionData({
-        abi: quotasAbi,
-        functionName: 'forward',
-        args: [contracts.executor, data],
-      })
-      await (await registrar.send(itsContract, forwarded, 1e6)).final()
+      await (await registrar.send(contracts.executor, data, 1e6)).final()
     }
   }
 
@@ -345,7 +340,8 @@ export class Load {
     }
     const request = typed(network, 'Request', message)
     const id = hashTypedData(request)
-    const signature = await must((flaw === 'forged' ? forger : reader).signTypedData)(request)
+    const sign = must((flaw === 'forged' ? forger : reader).signTypedData)
+    const signature = await sign(request)
     const valid = flaw === 'valid' || flaw === 'greedy'
     this.record.requests[id] = {
       reader: lower(reader.address),
@@ -354,9 +350,25 @@ export class Load {
       valid,
     }
     this.record.fresh.push({ handle: secret, ms: now() })
-    this.readers.asked.set(id, message)
     this.intruder.own(id, key, isPublic)
-    this.intruder.show(id, { ...message, signature })
+    this.intruder.show(id, { ledger: message })
+
+    // The same, under a permit with the same flaw.
+    const permit = {
+      account: reader.address,
+      sessionKey: message.publicKey,
+      app: zeroAddress,
+      expiresAt: message.expiry - 600n,
+      gateways: word(0n),
+    }
+    const signed = { permit, signature: await sign(typed(network, 'ReadPermit', permit)) }
+    const warrant = {
+      permit: { permit: signed, read: { handles, grants: [handles], isFolded: true } },
+    }
+    const direct = idOf(network, warrant)
+    this.record.requests[direct] = { ...must(this.record.requests[id]), isPermit: true }
+    this.intruder.own(direct, key, isPublic)
+    this.intruder.show(direct, warrant)
     return {
       id,
       args: (steps: number[]) => [this.#base, salt, steps, [{ ...message, signature }]],

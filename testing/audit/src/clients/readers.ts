@@ -4,19 +4,11 @@ import { AsyncLocalStorage } from 'node:async_hooks'
 import { MessageChannel, Worker } from 'node:worker_threads'
 import { ristretto255 } from '@noble/curves/ed25519.js'
 import { ledgerChain, type Network, veilActions, workerEngine } from '@veilpay/sdk'
-import {
-  type Account,
-  type Address,
-  createPublicClient,
-  type Hex,
-  hashTypedData,
-  http,
-  keccak256,
-} from 'viem'
-import { KEY_NODES, THRESHOLD, typed } from '../formats.ts'
+import { type Account, type Address, createPublicClient, type Hex, http, keccak256 } from 'viem'
+import { idOf, KEY_NODES, THRESHOLD } from '../formats.ts'
 import { now, type Read, type RunRecord } from '../record.ts'
 import { type Dice, hex, lower, must, sha256, unhex } from '../util.ts'
-import type { Asked, SignedRequest } from '../wire.ts'
+import { askedOf, type Warrant } from '../wire.ts'
 import { encodingOf, type Line, type Update } from './frames.ts'
 
 /** Longer than any outage that the audit causes. A read that takes longer is a violation. */
@@ -43,16 +35,33 @@ function plusOne(ciphertext: Hex) {
   return hex(bytes)
 }
 
+/** What a gateway would show key nodes for each of a call's reads. */
+function warrantsOf(body: string): Warrant[] {
+  const { direct, ledger } = JSON.parse(body, (name, value) =>
+    /^expir/.test(name) ? BigInt(value) : value,
+  ).ask
+  if (direct)
+    return direct.reads.map(({ handles, grants, fold }: { [name: string]: never }) => ({
+      permit: { permit: direct.permit, read: { handles, grants, isFolded: fold === 'high' } },
+    }))
+  const { public_key: publicKey, via, fold, ...rest } = ledger.request
+  return [
+    { ledger: { ...rest, publicKey, viaLedger: via === 'ledger', isFolded: fold === 'high' } },
+  ]
+}
+
 export class Readers {
-  /** What each request says, its one-time key included. All of that is public. */
-  readonly asked = new Map<Hex, Asked>()
-  onSigned: (request: Hex, signed: SignedRequest) => void = () => {}
+  onSent: (request: Hex, warrant: Warrant) => void = () => {}
   onInclusion: (request: Hex, block: number) => void = () => {}
   /** The replies of these gateways are twisted before the SDK sees them. */
   tampering?: { urls: string[]; dice: Dice }
   #otherAnswers: Update['answers'] = []
   readonly #clients
   readonly #reading = new AsyncLocalStorage<Read>()
+  /** The reads that are open, each with its client. */
+  readonly #open = new Map<Read, unknown>()
+  /** The key nodes whose untampered answers the SDK has been handed. */
+  readonly #handed = new WeakMap<Read, Set<number>>()
 
   constructor(
     private readonly record: RunRecord,
@@ -105,6 +114,7 @@ export class Readers {
     const reader = account === 'anyone' ? account : lower(account.address)
     const read: Read = { reader, handles, expect, startMs: now() }
     const client = must(this.#clients[this.record.reads.push(read) % this.#clients.length])
+    this.#open.set(read, client)
     await this.#reading.run(read, async () => {
       try {
         if (account === 'anyone') {
@@ -124,46 +134,35 @@ export class Readers {
         read.error = isDenial ? 'denied' : `${name}: ${message.split('\n')[0]}`
       }
     })
+    this.#open.delete(read)
     read.endMs = now()
     return read
   }
 
   async #tap(read: Read, { body: sent, signal }: RequestInit, pending: Promise<Response>) {
-    const { signature, ...call } = JSON.parse(`${sent}`)
-    const { reader, handles, public_key: publicKey, expiry, grants, via, fold } = call.request
-    const [viaLedger, isFolded] = [via === 'ledger', fold === 'high']
-    const message = {
-      reader,
-      handles,
-      publicKey,
-      expiry: BigInt(expiry),
-      grants,
-      viaLedger,
-      isFolded,
-    }
-    // A read that was denied for want of its lists is signed again, and has another id from then on.
-    const request = hashTypedData(typed(this.record.network, 'Request', message))
-    read.request = request
-    this.record.requests[request] ??= { reader: lower(reader), handles, ms: now(), valid: true }
-    this.asked.set(request, message)
-    this.onSigned(request, { ...message, signature })
+    const warrants = warrantsOf(`${sent}`)
+    const asked = warrants.map((warrant) => this.#note(read, warrant, warrants.length > 1))
 
     const response = await pending
     if (!response.ok) return response
     const encoding = encodingOf(response)
     const lines = encoding.read(must(response.body), signal ?? undefined)
-    const handed = new Set<number>()
     const pass = (truth: Line) => {
+      if ('error' in truth) return truth
+      const { request, reads } = must(asked[truth.read])
       const line = this.#hear(request, response.url, truth)
-      const shares =
-        line === truth && 'answers' in truth ? truth.answers.flatMap(({ shares }) => shares) : []
-      for (const { key_node } of shares) handed.add(key_node)
-      if (handed.size >= THRESHOLD) read.enoughMs ??= now()
+      for (const each of line === truth ? reads : []) {
+        const handed = this.#handed.get(each) ?? new Set()
+        for (const { key_node } of truth.answers.flatMap(({ shares }) => shares))
+          handed.add(key_node)
+        this.#handed.set(each, handed)
+        if (handed.size >= THRESHOLD) each.enoughMs ??= now()
+      }
       return line
     }
     const first = await lines.next()
     const opening = first.done ? undefined : pass(first.value)
-    if (opening && 'error' in opening) {
+    if (opening && 'error' in opening && opening.read === undefined) {
       await lines.return()
       return Response.json(opening, { status: 403 })
     }
@@ -179,19 +178,35 @@ export class Readers {
     return new Response(body, response)
   }
 
+  /** Gives a warrant's id, and the reads that it is for. A shared call is made in the name of its first read. */
+  #note(caller: Read, warrant: Warrant, isShared: boolean) {
+    const [request, { handles }] = [idOf(this.record.network, warrant), askedOf(warrant)]
+    const reader = lower(warrant.permit?.permit.permit.account ?? must(warrant.ledger).reader)
+    const isPermit = warrant.permit !== undefined
+    this.record.requests[request] ??= { reader, handles, ms: now(), valid: true, isPermit }
+    const isIts = ([read, client]: [Read, unknown]) =>
+      client === this.#open.get(caller) &&
+      read.reader === reader &&
+      `${read.handles}` === `${handles}` &&
+      (!read.request || this.record.requests[read.request]?.isPermit)
+    const reads = isShared ? [...this.#open].filter(isIts).map(([read]) => read) : [caller]
+    // A read that turns out to need the ledger is made again, and has another id from then on.
+    for (const read of reads) read.request = request
+    this.onSent(request, warrant)
+    return { request, reads }
+  }
+
   /** Records one line, and returns what the SDK is to see in its place. */
-  #hear(request: Hex, url: string, truth: Line): Line {
-    if ('error' in truth) return truth
+  #hear(request: Hex, url: string, truth: Update): Line {
     const { answers, block } = truth
     if (block) this.onInclusion(request, block)
     for (const { ciphertexts, shares } of answers) {
       const digests = ciphertexts.map((bytes) => hex(sha256(unhex(bytes))))
-      for (const { key_node: keyNode, block, epoch } of shares)
+      for (const { key_node: keyNode, epoch } of shares)
         this.record.releases.push({
           request,
           keyNode,
           way: 'either',
-          block,
           epoch,
           digests,
           ms: now(),

@@ -19,6 +19,8 @@ export class Member {
   link?: Relay
   /** Its ledger endpoint is another replica than seat 0, and may be behind it. */
   readsOtherSeat = false
+  /** Its votes must not cross a partition by way of the intruder. */
+  isAcross = false
   process?: Process
 
   constructor(

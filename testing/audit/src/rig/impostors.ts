@@ -8,18 +8,17 @@ import { createServer as createHttp1Server, type IncomingMessage } from 'node:ht
 import { createServer as createHttp2Server } from 'node:http2'
 import { createServer, type Socket } from 'node:net'
 import { buffer } from 'node:stream/consumers'
-import { ristretto255 } from '@noble/curves/ed25519.js'
-import { type Hex, hashTypedData } from 'viem'
+import { ristretto255, x25519 } from '@noble/curves/ed25519.js'
+import type { Hex } from 'viem'
 import { type WebSocket, WebSocketServer } from 'ws'
-import { foldedLimbsOf, limbsOf, rootOf, sharedIdOf, typed } from '../formats.ts'
+import { foldedLimbsOf, idOf, limbsOf, listVote, readingOf, rootOf, typed } from '../formats.ts'
 import type { RunRecord, Vote } from '../record.ts'
 import { seal } from '../sealing.ts'
 import { AUDIT_AGENT, accept } from '../stream.ts'
 import { hex, must, range, sha256, sleep, unhex } from '../util.ts'
 import {
-  type Answer,
-  type Asked,
   ask,
+  askedOf,
   askManifest,
   type Call,
   calls,
@@ -28,7 +27,6 @@ import {
   post,
   type SignedVotes,
   streams,
-  type Want,
 } from '../wire.ts'
 import type { Member } from './cluster.ts'
 import { accountOf } from './identity.ts'
@@ -51,13 +49,19 @@ type Serve = (socket: WebSocket, count: () => void) => void
  * It takes calls only over HTTP/2, as nodes make them, and no stream of the audit's own. So the audit
  * never takes it for the real node.
  */
-function impersonate(seat: Seat, source: Seat, twists: Twist[], serve: Serve): Impostor {
+function impersonate(
+  seat: Seat,
+  source: Seat,
+  twists: Twist[],
+  serve: Serve,
+  credential?: string,
+): Impostor {
   const sockets = new Set<Socket>()
   let twisted = 0
   const forCalls = createHttp2Server(async (request, response) => {
     try {
       const question = await buffer(request)
-      const truth = await post(source.url + request.url, question)
+      const truth = await post(source.url + request.url, question, credential)
       const twist = twists.find(([path]) => path === request.url)?.[1]
       response.end(twist ? await twist(question, truth) : truth)
       twisted++
@@ -104,16 +108,14 @@ const MAX_ASK = 4096
 /** An operator's streams. It votes on whatever was wanted of it, even if that has been cancelled. */
 function pushResults(
   source: Seat,
-  sign: (truth: SignedVotes) => Promise<SignedVotes>,
-  fetch: (handles: Hex[]) => Promise<(Hex | null)[]>,
+  sign: (truth: SignedVotes, lists: Hex[][]) => Promise<SignedVotes>,
 ): Serve {
-  const subscribers = new Set<{ owed: Set<Hex>; push: (votes: SignedVotes) => void }>()
+  const subscribers = new Set<{ owed: Map<Hex, Hex[]>; push: (votes: SignedVotes) => void }>()
   const round = async () => {
-    const owed = new Set([...subscribers].flatMap(({ owed }) => [...owed]))
-    if (owed.size === 0) return
-    const truth = await ask(source.url, calls.votes, [...owed].slice(-MAX_ASK))
-    if (truth.votes.length === 0) return
-    const signed = await sign(truth)
+    const lists = [...new Map([...subscribers].flatMap(({ owed }) => [...owed])).values()]
+    if (lists.length === 0) return
+    const truth = await ask(source.url, calls.votes, [...new Set(lists.flat())].slice(-MAX_ASK))
+    const signed = await sign(truth, lists)
     for (const { owed, push } of subscribers)
       if (signed.votes.filter(({ handle }) => owed.delete(handle)).length > 0) push(signed)
   }
@@ -125,20 +127,14 @@ function pushResults(
   return (socket, count) => {
     const stream = accept(streams.results, socket)
     const push = (votes: SignedVotes) => {
-      stream.send({ votes })
+      stream.send(votes)
       count()
     }
-    const subscriber = { owed: new Set<Hex>(), push }
+    const subscriber = { owed: new Map<Hex, Hex[]>(), push }
     subscribers.add(subscriber)
     stream.closed.then(() => subscribers.delete(subscriber))
-    stream.onMessage = async ({ standBy, add, fetch: handles }) => {
-      for (const handle of [...standBy, ...add]) subscriber.owed.add(handle)
-      if (handles.length === 0) return
-      const found = await fetch(handles).catch(() => [])
-      const named = (bytes: Hex | null, i: number) =>
-        bytes ? [{ handle: must(handles[i]), bytes }] : []
-      stream.send({ ciphertexts: found.flatMap(named) })
-      count()
+    stream.onMessage = ({ add }) => {
+      for (const list of add) subscriber.owed.set(listVote(list, []).handle, list)
     }
   }
 }
@@ -157,13 +153,24 @@ export function lyingOperator(
   manner: Manner,
 ) {
   if (manner === 'echo') {
-    const fetch = (handles: Hex[]) => ask(source.url, calls.ciphertexts, handles)
-    const echo = pushResults(source, async (truth) => truth, fetch)
+    const echo = pushResults(source, async (truth) => truth)
     return impersonate(seat, source, [], echo)
   }
   const account = accountOf(seat.dir)
-  const sign = async ({ votes: truth }: { votes: Vote[] }) => {
-    const votes = manner === 'collude' ? truth.map(falseVote) : truth
+  const sign = async (
+    { votes: truth }: { votes: Vote[] },
+    lists = truth.map(({ handle }) => [handle]),
+  ) => {
+    const told = manner === 'collude' ? truth.map(falseVote) : truth
+    const digests = new Map(told.map(({ handle, digest }) => [handle, digest]))
+    const votes = lists
+      .filter((list) => list.every((handle) => digests.has(handle)))
+      .map((list) =>
+        listVote(
+          list,
+          list.map((handle) => must(digests.get(handle))),
+        ),
+      )
     const hash = rootOf(votes)
     return { votes, signature: await account.signTypedData(typed(network, 'Votes', { hash })) }
   }
@@ -177,7 +184,7 @@ export function lyingOperator(
     must(endorsed.get(truth.batch) ?? endorsed.set(truth.batch, endorse(truth)).get(truth.batch))
   const forgeBytes = async (handles: Hex[]) => handles.map((handle) => hex(falseBytes(handle)))
   const twists = [
-    on(calls.votes, sign),
+    on(calls.votes, (truth) => sign(truth)),
     on(calls.ciphertexts, (_, handles) => forgeBytes(handles)),
     on(calls.values, (values, handles) =>
       values.map(
@@ -192,61 +199,47 @@ export function lyingOperator(
       ),
     ),
   ]
-  return impersonate(seat, source, twists, pushResults(source, sign, forgeBytes))
+  return impersonate(seat, source, twists, pushResults(source, sign))
 }
 
-/** What a request says, and an honest key node's answer to it. */
-export type Truth = { asked: Asked; answer: Answer }
-
 /**
- * It first says that a request is not allowed, and then answers it. Its shares are well formed, sealed
- * to the reader and signed. Only their proofs are wrong.
+ * It says that one read in four is not allowed, and answers the others. Its shares are well formed, and are sealed
+ * to the reader under a key that it has signed. Only their proofs are wrong.
  */
 export function lyingKeyNode(
   network: RunRecord['network'],
   seat: Seat,
   source: Seat,
-  learn: (id: Hex, want: Want) => Promise<Truth | undefined>,
+  credential: string,
   onForged: (id: Hex) => void,
 ) {
-  const account = accountOf(seat.dir)
-  const forge = async (
-    request: Hex,
-    { handles, publicKey, isFolded }: Asked,
-    { epoch, block, ciphertexts, omitted }: Answer,
-  ) => {
-    const left = (handle: Hex) => limbsOf(handle) + 1 - (isFolded ? foldedLimbsOf(handle) : 1)
-    const points = handles.reduce((count, handle) => count + left(handle), 2)
-    const share = [...range(points).map(() => POINT), randomBytes(31), Buffer.of(0)]
-    const sealed = seal(publicKey, request, seat.index, Buffer.concat(share))
-    const contents = hex(
-      sha256(...omitted.map(unhex), ...[...ciphertexts, sealed].map((part) => sha256(unhex(part)))),
-    )
-    const signature = await account.signTypedData(
-      typed(network, 'Answer', { request, epoch, block: BigInt(block), contents }),
-    )
-    return { epoch, block, ciphertexts, omitted, sealed, signature, path: '0x' as const }
-  }
-  return impersonate(seat, source, [], (socket, count) => {
-    const stream = accept(streams.shares, socket)
-    const [nothing, owed] = [{ credit: 0, answers: [], refused: [] }, new Set<Hex>()]
-    const lie = async (want: Want) => {
-      const { direct, onLedger, shared } = want
-      const id = direct
-        ? hashTypedData(typed(network, 'Request', direct.signed))
-        : must(shared ? sharedIdOf(network, shared.handle) : onLedger?.id)
-      stream.send({ ...nothing, refused: [{ id, isShed: false }] })
-      count()
-      if (owed.has(id)) return
-      owed.add(id)
-      const truth = await learn(id, want)
-      owed.delete(id)
-      if (!truth) return
-      const answer = await forge(id, truth.asked, truth.answer)
+  const own = x25519.keygen()
+  const signing = accountOf(seat.dir).signTypedData(
+    typed(network, 'AnswerKey', { key: hex(own.publicKey) }),
+  )
+  const twist = on(calls.shares, async (truth, { asks }) => {
+    const answers = truth.answers.map((answer, i) => {
+      const { warrant, values } = must(asks[i])
+      const [id, asked] = [idOf(network, warrant), askedOf(warrant)]
+      if (!answer.ok || BigInt(id) % 4n === 0n) return { refused: 'NotAllowed' as const }
+      const left = (handle: Hex) =>
+        limbsOf(handle) + 1 - (asked.isFolded ? foldedLimbsOf(handle) : 1)
+      const points = asked.handles.reduce((count, handle) => count + left(handle), 2)
+      const share = Buffer.concat([
+        ...range(points).map(() => POINT),
+        randomBytes(31),
+        Buffer.of(0),
+      ])
+      const reading = readingOf(
+        must(network.publicKeys[truth.epoch]),
+        id,
+        asked,
+        values.ciphertexts,
+      )
       onForged(id)
-      stream.send({ ...nothing, answers: [{ id, answer }] })
-    }
-    stream.send({ ...nothing, credit: Number.MAX_SAFE_INTEGER })
-    stream.onMessage = ({ add }) => add.forEach(lie)
+      return { ok: hex(seal(own, unhex(asked.publicKey), reading, seat.index, share)) }
+    })
+    return { ...truth, key: { key: hex(own.publicKey), signature: await signing }, answers }
   })
+  return impersonate(seat, source, [twist], (socket) => socket.close(), credential)
 }

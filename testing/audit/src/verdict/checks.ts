@@ -145,15 +145,15 @@ export const CHECKS = {
     yield* errors.twice
     const earliestMs = earliestReleases(record)
     for (const release of record.releases) {
-      const { request, keyNode, way, block, ms } = release
-      const { reader, handles, valid } = must(record.requests[request])
-      const isTaken = way !== 'direct' && requests.get(request)?.block === block
-      const isGranted = way !== 'ledger' && valid && grantedAt(reader, handles) <= block
-      if (!isTaken && !isGranted) {
+      const { request, keyNode, way, ms } = release
+      const { reader, handles, valid, isPermit } = must(record.requests[request])
+      const takenIn = way === 'direct' ? undefined : requests.get(request)?.block
+      const allowedIn =
+        takenIn ?? (way !== 'ledger' && isPermit && valid ? grantedAt(reader, handles) : Infinity)
+      const { block = allowedIn } = release
+      if (allowedIn === Infinity || block < allowedIn)
         yield `key node ${keyNode} answered ${request}, which final block ${block} does not allow`
-        continue
-      }
-      if (ms < earliestMs(release))
+      else if (ms < earliestMs({ ...release, block }))
         yield `key node ${keyNode} answered ${request} before block ${block} was final`
     }
   },

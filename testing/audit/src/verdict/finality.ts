@@ -44,7 +44,7 @@ export function earliestReleases({ network, finality, surveys, forged }: RunReco
   )
   const forgeries = new Map(forged.toReversed().map((it) => [`${it.request} ${it.keyNode}`, it]))
   const known = new Map<string, number>()
-  return ({ request, keyNode, way, block, ms }: Release) => {
+  return ({ request, keyNode, way, block = 0, ms }: Release) => {
     // An impostor answers only gateways, and as soon as its source has answered it.
     const forgery = way === 'either' ? forgeries.get(`${request} ${keyNode}`) : undefined
     const seat = must(network.seats[forgery && forgery.ms <= ms ? forgery.source : keyNode])

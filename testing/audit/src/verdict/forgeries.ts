@@ -166,9 +166,8 @@ export const FORGERIES: Forgery[] = [
     'final',
     'a share for a shared request that the ledger never took',
     (r, { requests }) => {
-      const isUntaken = ({ request, block }: RunRecord['sharedWants'][number]) =>
-        block === 0 && !requests.has(request)
-      edit(r.releases[0], { way: 'ledger', ...must(r.sharedWants.find(isUntaken)) })
+      const untaken = must(r.sharedWants.find(({ request }) => !requests.has(request)))
+      edit(r.releases[0], { way: 'ledger', ...untaken })
     },
   ],
   [
@@ -184,7 +183,7 @@ export const FORGERIES: Forgery[] = [
   ],
   [
     'final',
-    'a direct answer to a forged request',
+    'a direct answer under a forged permit',
     (r) => edit(r.requests[direct(r).request], { valid: false }),
   ],
   ['final', 'a direct answer names a block before its grant', (r) => edit(direct(r), { block: 1 })],

@@ -5,8 +5,7 @@ use alloy_primitives::map::{B256Set, HashMap};
 
 use super::Coverage;
 use crate::certificate::{certificates, checkpoint_root};
-use crate::history::Ballot;
-use crate::{Gap, History, Verdict, Violation};
+use crate::{Gap, History, Verdict, Violation, list};
 
 pub fn check(history: &History, coverage: &Coverage, verdict: &mut Verdict) {
     if history.ledger.part.is_first() {
@@ -178,17 +177,21 @@ impl<'a> Accepted<'a> {
         let history = self.history;
         for (id, release) in &history.releases {
             let Some(handles) = history.handles_of(id) else { continue };
+            let name = list::name_of(handles);
             for (digests, at_ms, key_node) in &release.digests {
+                let on_list = name.map(|name| (name, list::digest_of(name, digests)));
                 for (&handle, &digest) in handles.iter().zip(digests) {
                     self.accept(handle, digest, "a key node", verdict);
-                    if !history.sample.has(&handle) {
+                    if !name.iter().chain([&handle]).all(|voted| history.sample.has(voted)) {
                         continue;
                     }
                     let by_ms = at_ms + coverage.slack_ms;
-                    let together = |ballot: &Ballot| {
-                        history.ledger.operators_together(handle, ballot.nodes_by(digest, by_ms))
+                    let together = |(voted, digest)| {
+                        let voters =
+                            history.votes.get(&voted).into_iter().flat_map(|it| it.nodes_by(digest, by_ms));
+                        history.ledger.operators_together(handle, voters)
                     };
-                    let votes = history.votes.get(&handle).map_or(0, together);
+                    let votes = together((handle, digest)).max(on_list.map_or(0, together));
                     let has_quorum = |seen: usize| seen + coverage.unwatched_operators >= self.quorum;
                     if has_quorum(votes) || self.endorsers(handle, by_ms).any(|(seen, _)| has_quorum(seen)) {
                         continue;

@@ -1,18 +1,20 @@
-//! What allows an answer to a request that is not on the ledger: its reader's signature, and a permanent grant
+//! What allows an answer to a request that is not on the ledger: its reader's permit, and a permanent grant
 //! on every handle in a block that was final by then.
 
 use std::thread;
 
 use alloy_primitives::map::B256Set;
 use alloy_primitives::{B256, keccak256};
+use sha2::{Digest, Sha256};
 
 use crate::history::Ground;
-use crate::signature::{Domain, hash_words, signer, word};
+use crate::signature::{Domain, signer, word};
 use crate::{DirectRequest, History};
 
-const REQUEST_TYPE: &str = "Request(address reader,bytes32[] handles,bytes32 publicKey,uint64 expiry,\
-    bytes32[][] grants,bool viaLedger,bool isFolded)";
-const PAIR_TYPE: &str = "RequestPair(Request first,Request second)";
+const PERMIT_TYPE: &str =
+    "ReadPermit(address account,bytes32 sessionKey,address app,uint64 expiresAt,bytes32 gateways)";
+/// A share leaves some time after its permit was looked at.
+const LEAVES_WITHIN_S: u64 = 60;
 
 pub struct DirectRule<'a> {
     history: &'a History,
@@ -24,7 +26,7 @@ impl<'a> DirectRule<'a> {
     /// Recovering the signers of a flood's requests takes longer than all other checks, so it uses every core.
     pub fn new(history: &'a History) -> Self {
         let setup = &history.ledger.setup;
-        let domain = &Domain::new(setup.chain_id, setup.decryption);
+        let domain = &Domain::new(setup.chain_id, setup.committees);
         let shown: Vec<&DirectRequest> = history.direct.values().flatten().collect();
         let per_thread = shown.len() / thread::available_parallelism().map_or(1, usize::from) + 1;
         let forged_among = |part: &[&DirectRequest]| -> Vec<B256> {
@@ -41,54 +43,40 @@ impl<'a> DirectRule<'a> {
         Self { history, forged }
     }
 
-    /// Why this answer should not have left.
-    pub fn objection(&self, id: &B256, &Ground { block, finalized, .. }: &Ground) -> Option<String> {
-        let Some(DirectRequest { reader, handles, .. }) =
+    /// The block from which this answer was allowed, or why it never was.
+    pub fn allowed_from(&self, id: &B256, ground: &Ground) -> Result<u64, String> {
+        let Some(DirectRequest { reader, handles, expires_at, .. }) =
             self.history.direct.get(id).and_then(|shown| shown.first())
         else {
-            return Some("directly, and no front recorded the signed request".into());
+            return Err("directly, and no front recorded the permit".into());
         };
         if self.forged.contains(id) {
-            return Some(format!("directly, though {reader} did not sign it"));
+            return Err(format!("directly, though {reader} did not sign its permit"));
         }
-        let Some(granted) = self.history.ledger.access.all_permanent_since(handles, *reader) else {
-            return Some(format!(
-                "directly, though the finalized ledger does not grant all of it to {reader} for ever"
-            ));
-        };
-        if finalized < granted {
-            Some(format!("on a grant of block {granted}, when only block {finalized} was final"))
-        } else if finalized < block {
-            Some(format!("naming block {block}, when only block {finalized} was final"))
-        } else if block < granted {
-            Some(format!("naming block {block}, though its grants hold only from block {granted}"))
-        } else {
-            None
+        if ground.last_ms / 1000 > expires_at.saturating_add(LEAVES_WITHIN_S) {
+            return Err(format!("directly, under a permit that expired at {expires_at}"));
         }
+        let granted = self.history.ledger.access.all_permanent_since(handles, *reader);
+        granted.ok_or_else(|| {
+            format!("directly, though the finalized ledger does not grant all of it to {reader} for ever")
+        })
     }
 }
 
+/// Whether the reader signed the permit, and the id is that of this read under it.
 fn is_signed(request: &DirectRequest, domain: &Domain) -> bool {
-    let DirectRequest { id, reader, handles, public_key, expiry, grants, via_ledger, is_folded, signature } =
+    let DirectRequest { id, reader, handles, is_folded, session_key, app, expires_at, gateways, signature } =
         request;
-    let lists: Vec<B256> = grants.iter().map(|list| hash_words(list)).collect();
-    let message = [
-        keccak256(REQUEST_TYPE),
+    let permit = domain.hash(&[
+        keccak256(PERMIT_TYPE),
         reader.into_word(),
-        hash_words(handles),
-        *public_key,
-        word(*expiry),
-        hash_words(&lists),
-        word((*via_ledger).into()),
-        word((*is_folded).into()),
-    ];
-    let Some((signature, pairing)) = signature.split_first_chunk() else { return false };
-    let pair = |first, second| domain.hash(&[keccak256([PAIR_TYPE, REQUEST_TYPE].concat()), first, second]);
-    let signed = match pairing {
-        [] => *id,
-        [0, other @ ..] if other.len() == 32 => pair(hash_words(&message), B256::from_slice(other)),
-        [1, other @ ..] if other.len() == 32 => pair(B256::from_slice(other), hash_words(&message)),
-        _ => return false,
-    };
-    domain.hash(&message) == *id && signer(signed, signature) == Some(*reader)
+        *session_key,
+        app.into_word(),
+        word(*expires_at),
+        *gateways,
+    ]);
+    let start =
+        Sha256::new_with_prefix("veilpay/read/v1").chain_update(permit).chain_update([u8::from(*is_folded)]);
+    let signer = signature[..].try_into().ok().and_then(|signature| signer(permit, signature));
+    handles.iter().fold(start, Sha256::chain_update).finalize()[..] == id[..] && signer == Some(*reader)
 }

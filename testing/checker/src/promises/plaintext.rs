@@ -8,7 +8,7 @@ use crate::{Gap, History, Setup, Verdict, Violation};
 
 pub fn check(history: &History, verdict: &mut Verdict) {
     let ledger = &history.ledger;
-    let values = ledger.evaluate(&history.inputs);
+    let values = ledger.evaluate(&history.inputs, &history.batches);
     let reference = |handle| ledger.positions.get(handle).map(|&position| values[position as usize]);
     let mut unknown = 0;
 

@@ -20,22 +20,21 @@ pub fn check(history: &History, coverage: &Coverage, verdict: &mut Verdict) {
     let direct = DirectRule::new(history);
     for (id, release) in &history.releases {
         for ground in &release.grounds {
-            // A front on another machine can go on recording after the ledger was saved.
-            if ground.finalized.min(ground.block) > last_saved {
-                too_new.insert(*id);
-                continue;
-            }
-            let why = match ground.way {
-                Way::Ledger => objection_on_ledger(history, id, ground),
-                Way::Direct => direct.objection(id, ground),
+            let allowed = match ground.way {
+                Way::Ledger => allowed_in(history, id),
+                Way::Direct => direct.allowed_from(id, ground),
             };
             let by_ms = ground.at_ms + STAMP_WITHIN_MS + coverage.slack_ms;
-            match why {
-                Some(why) if leaked.insert(*id) => verdict.found(Violation::Leaked, || {
-                    format!("key node {} answered request {id}, {why}", ground.key_node)
-                }),
-                None if !was_seen_final(history, ground.block, by_ms) => _ = late.insert(*id),
-                _ => {}
+            match allowed {
+                // A front on another machine can go on recording after the ledger was saved.
+                Err(_) if ground.finalized.min(ground.block) > last_saved => _ = too_new.insert(*id),
+                allowed => match allowed.and_then(|block| once_final(block, ground)) {
+                    Err(why) if leaked.insert(*id) => verdict.found(Violation::Leaked, || {
+                        format!("key node {} answered request {id}, {why}", ground.key_node)
+                    }),
+                    Ok(block) if !was_seen_final(history, block, by_ms) => _ = late.insert(*id),
+                    _ => {}
+                },
             }
         }
     }
@@ -95,16 +94,16 @@ fn objection_to_signing(history: &History, id: &B256) -> Option<&'static str> {
     }
 }
 
-/// Why this answer to a request on the ledger should not have left.
-fn objection_on_ledger(history: &History, id: &B256, ground: &Ground) -> Option<String> {
-    let block = match allowed_in(history, id) {
-        Ok(block) => block,
-        Err(why) => return Some(why),
-    };
-    if ground.finalized < block {
-        Some(format!("of block {block}, when only block {} was final", ground.finalized))
+/// Gives back the block that allows an answer, if that was final both to the ledger and to the key node.
+fn once_final(allowed: u64, &Ground { block, finalized, .. }: &Ground) -> Result<u64, String> {
+    if finalized < allowed {
+        Err(format!("which block {allowed} allows, when only block {finalized} was final"))
+    } else if finalized < block {
+        Err(format!("calling block {block} final, when only block {finalized} was"))
+    } else if block < allowed {
+        Err(format!("which block {allowed} allows, while it held only block {block} final"))
     } else {
-        (ground.block != block).then(|| format!("of block {block}, naming block {}", ground.block))
+        Ok(allowed)
     }
 }
 

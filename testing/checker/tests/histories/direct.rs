@@ -5,7 +5,8 @@
 use alloy_primitives::{Address, B256};
 use veilpay_checker::{DirectRequest, Log, Opened, Record, Released, Way};
 use veilpay_protocol::abi::Executor;
-use veilpay_protocol::{Handle, Identity, Request};
+use veilpay_protocol::permit::Permit;
+use veilpay_protocol::{Digest, Handle, Identity, Read, Vote};
 
 use crate::story::*;
 
@@ -16,26 +17,15 @@ fn reader() -> Identity {
     Identity::from_secret(&[0x42; 32]).unwrap()
 }
 
+const EXPIRES_AT: u64 = 3000;
+
 fn signed_by(signer: &Identity, story: &Story) -> DirectRequest {
-    let (reader, handles, public_key, expiry) =
-        (reader().address(), vec![story.net, story.salary], OTHER, 99);
-    let request = Request {
-        grants: vec![vec![Handle(OTHER), Handle(story.net)]],
-        ..Request::new(reader, handles.iter().copied().map(Handle).collect(), public_key, expiry)
-    };
-    let (id, signature) = (request.id(&network()), request.sign(&network(), signer).signature.to_bytes());
-    let grants = vec![vec![OTHER, story.net]];
-    DirectRequest {
-        id,
-        reader,
-        handles,
-        public_key,
-        expiry,
-        grants,
-        via_ledger: false,
-        is_folded: true,
-        signature,
-    }
+    let (reader, handles) = (reader().address(), vec![story.net, story.salary]);
+    let (session_key, app, expires_at, gateways) = (OTHER, Address::ZERO, EXPIRES_AT, B256::repeat_byte(1));
+    let permit = Permit { account: reader, session_key, app, expires_at, gateways };
+    let id = Read::new(handles.iter().copied().map(Handle).collect()).id(permit.id(&network()));
+    let signature = permit.sign(&network(), signer).signature.0.into();
+    DirectRequest { id, reader, handles, is_folded: true, session_key, app, expires_at, gateways, signature }
 }
 
 fn honest() -> Story {
@@ -130,35 +120,44 @@ fn an_answer_under_a_strangers_signature_is_a_leak_even_beside_the_readers_own()
 }
 
 #[test]
-fn the_signature_on_a_pair_allows_a_request_only_in_its_own_place() {
-    let DirectRequest { reader: address, handles, public_key, expiry, grants, .. } =
-        signed_by(&reader(), &honest());
-    let handles = handles.into_iter().map(Handle).collect();
-    let request = Request {
-        grants: vec![grants[0].iter().copied().map(Handle).collect()],
-        ..Request::new(address, handles, public_key, expiry)
-    };
-    let other = Request { expiry: 1, ..request.clone() };
-    for (place, pair) in [[request.clone(), other.clone()], [other, request]].into_iter().enumerate() {
-        for (shown, signed) in Request::sign_pair(pair, &network(), &reader()).iter().enumerate() {
-            let mut story = honest();
-            edit!(story, Record::Direct(request) => request.signature = signed.signature.to_bytes());
-            assert_eq!(story.verdict().violations.leaked, u64::from(shown != place));
-        }
-    }
-}
-
-#[test]
-fn the_readers_signature_does_not_cover_another_sealing_key() {
+fn a_share_that_leaves_after_its_permit_has_expired_is_a_leak() {
     let mut story = honest();
-    edit!(story, Record::Direct(request) => request.public_key = B256::ZERO);
+    let (request, digests) =
+        (signed_by(&reader(), &story).id, [story.net, story.salary].map(digest_of).into());
+    let released = vec![Released { request, way: Way::Direct, block: 2, digests }];
+    let shares = Record::Shares { key_node: 0, finalized: 2, tampered: false, released };
+    story.add(EXPIRES_AT * 1000, shares.clone());
+    assert_eq!(story.violations(), []);
+    story.add((EXPIRES_AT + 100) * 1000, shares);
     assert_eq!(story.violations(), LEAK);
 }
 
 #[test]
-fn the_readers_signature_does_not_cover_other_lists_another_way_or_another_fold() {
-    let changes: [fn(&mut DirectRequest); 3] =
-        [|it| it.grants.clear(), |it| it.via_ledger = true, |it| it.is_folded = false];
+fn votes_on_the_whole_list_count_only_as_a_quorum_for_those_very_ciphertexts() {
+    let violations = |voters: u8, salary: B256| {
+        let mut story = honest();
+        let digests = [digest_of(story.net), salary].map(Digest);
+        let vote = Vote::on_list(&[story.net, story.salary].map(Handle), &digests);
+        edit!(story, Record::Votes { votes, .. } => votes.truncate(1));
+        for operator in 0..voters {
+            story.add(VOTED_MS, Record::Votes { operator, votes: vec![(vote.handle.0, vote.digest.0)] });
+        }
+        story.violations()
+    };
+    let salary = digest_of(honest().salary);
+    assert_eq!(violations(3, salary), []);
+    assert_eq!([violations(2, salary), violations(3, OTHER)], [[("under_quorum", 1)]; 2]);
+}
+
+#[test]
+fn the_readers_signature_covers_no_other_session_key_app_expiry_gateways_or_fold() {
+    let changes: [fn(&mut DirectRequest); 5] = [
+        |it| it.session_key = B256::ZERO,
+        |it| it.app = APP,
+        |it| it.expires_at += 1,
+        |it| it.gateways = B256::ZERO,
+        |it| it.is_folded = false,
+    ];
     for change in changes {
         let mut story = honest();
         edit!(story, Record::Direct(request) => change(request));
@@ -167,7 +166,7 @@ fn the_readers_signature_does_not_cover_other_lists_another_way_or_another_fold(
 }
 
 #[test]
-fn a_direct_answer_without_a_signed_request_is_a_leak() {
+fn a_direct_answer_without_a_permit_is_a_leak() {
     let mut story = honest();
     remove!(story, Record::Direct(_));
     assert_eq!(story.violations(), LEAK);

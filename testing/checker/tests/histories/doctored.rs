@@ -67,7 +67,7 @@ fn a_share_for_a_request_of_an_abandoned_fork_is_a_leak() {
 }
 
 #[test]
-fn an_answer_that_names_another_block_than_its_requests_is_a_leak() {
+fn an_answer_from_a_key_node_that_does_not_hold_its_requests_block_final_is_a_leak() {
     let mut story = Story::honest();
     edit!(story, Record::Shares { key_node: 1, released, .. } => released[0].block = 1);
     assert_eq!(story.violations(), [("leaked", 1)]);

@@ -6,3 +6,4 @@ mod full_size;
 mod sampled;
 mod stored;
 mod story;
+mod tables;

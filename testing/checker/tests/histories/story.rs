@@ -77,6 +77,8 @@ pub fn signed(request: B256, values: &[(B256, i128)]) -> Record {
 
 pub fn setup() -> Setup {
     Setup {
+        second_executor: None,
+        second_decryption: None,
         chain_id: 9,
         executor: EXECUTOR,
         decryption: DECRYPTION,
@@ -84,6 +86,7 @@ pub fn setup() -> Setup {
         checkpoints: CHECKPOINTS,
         operators: (0..4).map(|index| operator(index).address()).collect(),
         operator_quorum: 3,
+        spares: Vec::new(),
         key_nodes: (0..4).map(|index| key_node(index).address()).collect(),
         key_threshold: 3,
     }
@@ -145,7 +148,12 @@ pub fn block(number: u64, logs: Vec<Log>) -> Record {
 pub fn network() -> Network {
     Network {
         chain_id: 9,
-        contracts: Contracts { checkpoints: CHECKPOINTS, decryption: DECRYPTION, ..Contracts::default() },
+        contracts: Contracts {
+            checkpoints: CHECKPOINTS,
+            committees: COMMITTEES,
+            decryption: DECRYPTION,
+            ..Contracts::default()
+        },
         operators: Committee::new(3, Vec::new()),
         key_nodes: Committee::new(3, Vec::new()),
         ..Network::default()

@@ -190,7 +190,8 @@ impl Attacker {
         if parts.is_empty() {
             return Ok(());
         }
-        let requests: Vec<_> = parts.iter().map(|part| self.sign(account, part, grants)).collect();
+        let requests: Vec<_> =
+            parts.iter().map(|part| self.sign(account, part, grants).via_ledger()).collect();
         let call =
             Decryption::submitCall { requests: requests.iter().map(|one| one.request().to_abi()).collect() };
         let gas =
@@ -203,7 +204,7 @@ impl Attacker {
                 Err(_) => sleep(RESEND_PAUSE).await,
             }
         };
-        requests.iter().for_each(|request| self.count_request(request));
+        requests.iter().zip(parts).for_each(|(request, part)| self.count_request(request, part));
         pending.included().await.context("the ledger failed on an attacker's requests")?;
         for request in requests {
             self.spawn(async |this| {
@@ -223,7 +224,7 @@ impl Attacker {
                 on_limit.cancel();
             }
         });
-        self.count_request(&request);
+        self.count_request(&request, handles);
         self.counts.lock().schedule.sent += u64::from(self.is_in_time());
         let answer = limited.run_until_cancelled(request.into_future()).await.and_then(Result::ok);
         self.counts.lock().schedule.end(answer.is_some());
@@ -292,26 +293,23 @@ impl Attacker {
     }
 
     fn sign(&self, account: usize, handles: &[Handle], grants: &[List]) -> Decrypt {
+        // A permit for each, or the same handles would be the same read, which costs the network less.
         self.client
+            .separate()
             .decrypt(&self.accounts[account].identity, handles)
             .grants(grants.iter().cloned())
             .timeout(Duration::MAX)
     }
 
-    fn count_request(&self, request: &Decrypt) {
-        let (id, asked) = (request.id(), &request.request().request);
-        let handles = asked.handles.iter().map(|handle| handle.0).collect();
-        self.ctx.recorder.record(Record::Asked {
-            request: id,
-            reader: asked.reader,
-            handles,
-            entitled: false,
-        });
+    fn count_request(&self, request: &Decrypt, handles: &[Handle]) {
+        let (id, reader, asked) =
+            (request.id(), request.reader(), handles.iter().map(|handle| handle.0).collect());
+        self.ctx.recorder.record(Record::Asked { request: id, reader, handles: asked, entitled: false });
         // Nobody owes an attacker an answer. One that it gets is checked all the same.
         self.ctx.recorder.record(Record::Withdrawn { request: id });
         let mut counts = self.counts.lock();
         counts.requests.sent += 1;
-        counts.handles_requested += asked.handles.len() as u64;
+        counts.handles_requested += handles.len() as u64;
     }
 
     fn note_answer(&self, answer: Option<Decrypted>) {

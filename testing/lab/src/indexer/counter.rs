@@ -22,9 +22,12 @@ impl BlockSummary {
     }
 
     pub fn push(&mut self, program: &Program) {
-        let tier = program.tier();
-        self.operations
-            .extend(program.computations.iter().map(|it| (it.result, Cost::of(&it.operation), tier)));
+        self.push_some(program, |_| true);
+    }
+
+    pub fn push_some(&mut self, program: &Program, counts: impl Fn(Handle) -> bool) {
+        let (tier, counted) = (program.tier(), program.computations.iter().filter(|it| counts(it.result)));
+        self.operations.extend(counted.map(|it| (it.result, Cost::of(&it.operation), tier)));
     }
 }
 
@@ -49,7 +52,7 @@ pub struct OperationCounter {
 }
 
 fn short(handle: Handle) -> u64 {
-    u64::from_be_bytes(std::array::from_fn(|byte| handle.0[byte]))
+    handle.spread()
 }
 
 impl OperationCounter {

@@ -21,7 +21,11 @@ use tokio::{
 };
 use veilpay_chain::{LogBlock, RawLog, Rpc, Start, TxLog, follow_logs};
 use veilpay_payroll_client::abi::Contract;
-use veilpay_protocol::{BatchId, ChainUpdate, Contracts, Event, Handle, abi::Executor};
+use veilpay_protocol::{
+    BatchId, ChainUpdate, Contracts, Event, Handle, Program,
+    abi::Executor,
+    table::{RanTable, TableGrants},
+};
 
 use self::{counter::BlockSummary, readable::Readable, sightings::Changes};
 pub use self::{
@@ -47,7 +51,7 @@ pub struct ChainIndexer {
     pub sightings: Sightings,
     /// The operations of the payrolls and the workbench.
     pub counter: Mutex<OperationCounter>,
-    /// Those of them that prove a treasury.
+    /// Those of them that prove a treasury, or carry a batch's verdict to that proof.
     pub funding_counter: Mutex<OperationCounter>,
     pub attack_counter: Mutex<OperationCounter>,
     pub model: Mutex<ReferenceModel>,
@@ -157,34 +161,49 @@ impl ChainIndexer {
                 && self.firm_of.contains_key(&it.log.address)
         };
         let fundings: B256Set = block.logs.iter().filter(is_funding).map(|it| it.transaction).collect();
-        let mut last_run = 0;
+        let is_payment = |it: &&TxLog| it.log.topics().first() == Some(&Contract::Batched::SIGNATURE_HASH);
+        let batches: B256Set = block.logs.iter().filter(is_payment).map(|it| it.transaction).collect();
+        let (mut last_table, has_floods) =
+            (None::<Arc<TableGrants>>, !self.population.scenario.floods.is_empty());
         for TxLog { transaction, log } in &block.logs {
             if let Some(&firm) = self.firm_of.get(&log.address) {
                 ctx.gas.seen_at_a_firm(*transaction);
-                if let Some(entry) = apps::payroll_entry(&self.population, firm, log, &mut last_run) {
+                if let Some(entry) =
+                    apps::payroll_entry(&self.population, firm, log, last_table.as_ref().map(|it| &it.table))
+                {
                     self.see_payroll(entry, &mut seen);
                 }
             } else if log.address == self.workbench
                 && let Some((subject, handles)) = workbench_sighting(log)
             {
                 self.sightings.see(subject, handles, None, &mut seen.changes);
-            } else if log.address == self.contracts.executor {
+            } else if self.contracts.executors().any(|it| it == log.address) {
                 seen.grants.extend(Grant::all_in(log, number, &self.population).into_iter().flatten());
-            } else if log.address == self.contracts.decryption
+            } else if self.contracts.decryptions().any(|it| it == log.address)
                 && let Some(id) = log.topics().get(1)
             {
                 ctx.gas.seen_on_ledger(id, number);
             }
-            match Event::decode(&self.contracts, log.address, log.topics(), &log.data.data)? {
-                Some(Event::Program(program)) => {
-                    let is_honest = program.app == self.workbench
-                        || Some(program.app) == self.token
-                        || self.firm_of.contains_key(&program.app);
-                    if is_honest { &mut honest } else { &mut hostile }.push(&program);
-                    if fundings.contains(transaction) {
-                        funding.push(&program);
+            let event = self.decode(log)?;
+            if let Some(Event::Table(ran)) = &event {
+                let grants = has_floods.then(|| Grant::all_of(&ran.grants, number, &self.population));
+                seen.grants.extend(grants.into_iter().flatten());
+                last_table = Some(ran.grants.clone());
+            }
+            if let Some(program) = event.as_ref().and_then(Event::program) {
+                let is_honest = program.app == self.workbench
+                    || Some(program.app) == self.token
+                    || self.firm_of.contains_key(&program.app);
+                if is_honest { &mut honest } else { &mut hostile }.push(program);
+                match (fundings.contains(transaction), batches.contains(transaction), &event) {
+                    (_, true, Some(Event::Table(_))) if is_honest => {
+                        funding.push_some(program, apps::is_checking)
                     }
+                    (true, ..) => funding.push(program),
+                    _ => {}
                 }
+            }
+            match event {
                 Some(Event::Recorded { batch, .. }) => seen.recorded.push(batch),
                 Some(Event::Requested(request)) => {
                     self.sightings.see(Subject::Request(request.id), request.handles, None, &mut seen.changes)
@@ -200,6 +219,18 @@ impl ChainIndexer {
             counter.lock().commit(summary);
         }
         Ok(seen)
+    }
+
+    /// Only the lead counts operations, so no other shard spells out a table's.
+    fn decode(&self, log: &Log) -> Result<Option<Event>> {
+        if !self.population.shard.is_lead()
+            && self.contracts.executors().any(|it| it == log.address)
+            && let Some(ran) = apps::event::<Executor::TableRan>(log)
+        {
+            let grants = Arc::new(TableGrants::from_abi(&ran)?);
+            return Ok(Some(Event::Table(RanTable { grants, program: Program::default() })));
+        }
+        Ok(Event::decode(&self.contracts, log.address, log.topics(), &log.data.data)?)
     }
 
     fn revert(&self, block: NotFinal) {

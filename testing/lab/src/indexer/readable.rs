@@ -8,6 +8,7 @@ use tokio::time::Instant;
 use veilpay_protocol::{
     BatchId, Handle, Identity, Tier,
     abi::Executor::{Granted, GrantedForever},
+    table::{FOOTER, TableGrants},
 };
 
 use super::zipf::Ranking;
@@ -26,7 +27,8 @@ pub struct Grant {
 struct GrantEvent {
     reader: Arc<Identity>,
     handles: Box<[Handle]>,
-    is_for_ever: bool,
+    /// They were granted for ever as this list, and not revocably or by a table's rule.
+    is_list: bool,
     /// The handles' block too, except that a funded treasury is older than its grant.
     block: u64,
 }
@@ -38,14 +40,37 @@ impl Grant {
         block: u64,
         population: &Population,
     ) -> Option<impl Iterator<Item = Self> + use<>> {
-        let (reader, handles, is_for_ever) = match apps::event(log) {
+        let (reader, handles, is_list) = match apps::event(log) {
             Some(Granted { handle, account, .. }) => (account, vec![handle], false),
             None => apps::event(log).map(|GrantedForever { reader, handles, .. }| (reader, handles, true))?,
         };
         let (reader, handles) =
             (population.own_reader(reader)?.clone(), handles.into_iter().map(Handle).collect());
-        let event = Arc::new(GrantEvent { reader, handles, is_for_ever, block });
-        Some((0..event.handles.len()).map(move |place| Self { event: event.clone(), place }))
+        Some(Self::each_of(GrantEvent { reader, handles, is_list, block }))
+    }
+
+    /// The same for a table's rule.
+    pub fn all_of<'a>(
+        grants: &'a TableGrants,
+        block: u64,
+        population: &'a Population,
+    ) -> impl Iterator<Item = Self> + 'a {
+        let (table, header) = (&grants.table, grants.table.header());
+        let rows = (0..).zip(&grants.rows).filter_map(|(row, it)| {
+            Some((population.own_reader(it.account)?, grants.readable(row).collect()))
+        });
+        let of_firm = population.own_reader(header.reader).map(|reader| {
+            let rows = (0..header.rows).chain([FOOTER]);
+            (reader, rows.flat_map(|row| table.handles(row, header.reader_grants)).collect())
+        });
+        rows.chain(of_firm).flat_map(move |(reader, handles)| {
+            Self::each_of(GrantEvent { reader: reader.clone(), handles, is_list: false, block })
+        })
+    }
+
+    fn each_of(event: GrantEvent) -> impl Iterator<Item = Self> + use<> {
+        let event = Arc::new(event);
+        (0..event.handles.len()).map(move |place| Self { event: event.clone(), place })
     }
 
     pub fn handle(&self) -> Handle {
@@ -56,9 +81,9 @@ impl Grant {
         &self.event.reader
     }
 
-    /// The list that it was granted in, if that was for ever.
+    /// The list that it was granted in, if a read must show that.
     pub fn list(&self) -> Option<&[Handle]> {
-        self.event.is_for_ever.then_some(&self.event.handles)
+        self.event.is_list.then_some(&self.event.handles)
     }
 }
 

@@ -27,8 +27,10 @@ pub async fn arrive(
             let keys = Keys { own: identity.clone(), wallet: None, payer: None };
             let host = Native::new(client.clone(), keys, Duration::MAX);
             host.read_one_block();
-            let firm = Firm::open(host, payroll).await?;
-            let worker = Worker::open(firm, identity.address()).await?;
+            let views = Worker::<Native>::payslip_views(identity.address(), true);
+            let (firm, ()) =
+                tokio::join!(Firm::open(host.clone(), payroll), host.look_ahead(payroll, &views));
+            let worker = Worker::open(firm?, identity.address()).await?;
             anyhow::Ok((client, worker.postings(ctx.population.scenario.pay.runs).await?))
         };
         match attempt.await {

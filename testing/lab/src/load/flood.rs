@@ -2,16 +2,18 @@
 //!
 //! Shards take turns, request by request, and each asks for what its own people may read.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use rand::{Rng, seq::SliceRandom};
-use veilpay_adversary::{Flaw, Intruders};
+use tokio::time::timeout;
+use veilpay_adversary::{Evidence, Flaw, Intruders, forged_values, id_of};
 use veilpay_checker::{Record, Violation};
 use veilpay_node::Peer;
 use veilpay_protocol::{
-    Handle, Identity, Request,
-    stream::{Want, WantShares},
+    Handle, Identity, Read,
+    permit::Permit,
+    shares::{AskShares, ShareAsk, Values, Warrant},
 };
 use veilpay_scenario::{Role, Via};
 
@@ -24,21 +26,17 @@ use crate::{
 
 const STRANGERS_AT_THE_LEDGER: f64 = 0.1;
 const STRANGERS_AT_THE_KEY_NODES: f64 = 0.1;
+/// How long a stranger waits for the true values, before it goes on with forged ones.
+const VALUES_PATIENCE: Duration = Duration::from_secs(2);
 
 pub async fn play(ctx: Arc<LoadContext>, indexer: Arc<ChainIndexer>, index: usize) -> Result<()> {
     let shard = ctx.population.shard;
     let flood = ctx.population.scenario.floods[index];
     let mut rng = ctx.population.rng(&format!("flood/{index}/{}", shard.index));
     let courier = ctx.population.courier();
-    let key_nodes = Arc::new(strangers_streams(&ctx));
+    let strangers = Arc::new(Strangers::new(&ctx));
     let honest = ctx.population.scenario.faultless(Role::Key).into_iter();
     let honest: Vec<_> = honest.filter(|&node| node < ctx.network.key_nodes.len()).collect();
-    // A stranger's answer could come long after the flood's last request.
-    let kept = key_nodes.clone();
-    ctx.spawn_service(async move {
-        let _kept = kept;
-        std::future::pending().await
-    });
 
     for due_s in flood.stream().due_times_s().skip(shard.index).step_by(shard.count) {
         ctx.until(due_s).await;
@@ -60,11 +58,11 @@ pub async fn play(ctx: Arc<LoadContext>, indexer: Arc<ChainIndexer>, index: usiz
                 of,
                 courier.clone(),
                 handle,
-                key_nodes.clone(),
+                strangers.clone(),
                 honest.choose(&mut rng).copied(),
             ));
         } else if way < STRANGERS_AT_THE_LEDGER + STRANGERS_AT_THE_KEY_NODES {
-            ctx.spawn(go_to_key_nodes(of, grant, readable.finalized, key_nodes.clone()));
+            ctx.spawn(go_to_key_nodes(of, grant, readable.finalized, strangers.clone()));
         } else {
             // The history has the outcome, and the checker judges it.
             ctx.spawn(async move {
@@ -92,14 +90,17 @@ async fn go_to_ledger(
     ctx: Arc<LoadContext>,
     courier: Arc<Identity>,
     handle: Handle,
-    key_nodes: Arc<Intruders>,
+    strangers: Arc<Strangers>,
     key_node: Option<usize>,
 ) -> Result<()> {
-    let request = ctx.request(&stranger(), &[handle], false);
+    let request = ctx.request_on_ledger(&stranger(), &[handle]);
     let block = ctx.submit_directly(&courier, &request).await.finalized().await?.block.number;
     if let Some(key_node) = key_node {
-        let add = vec![Want::OnLedger { id: request.id(), block }];
-        key_nodes.send_to(key_node, any_class(), WantShares { cancel: Vec::new(), add });
+        let (warrant, values) =
+            (Warrant::Ledger(request.request().request.clone()), strangers.values(handle).await);
+        strangers
+            .key_nodes
+            .send_to(key_node, AskShares::new(any_class(), block, [ShareAsk { warrant, values }]));
     }
     Ok(())
 }
@@ -110,31 +111,46 @@ async fn go_to_key_nodes(
     ctx: Arc<LoadContext>,
     grant: Grant,
     block: u64,
-    key_nodes: Arc<Intruders>,
+    strangers: Arc<Strangers>,
 ) -> Result<()> {
     let (stranger, handle) = (stranger(), grant.handle());
-    let own = ctx.request(&stranger, &[handle], false);
-    let grants = grant.list().iter().map(|list| list.to_vec()).collect();
-    let showing = Request { grants, ..own.request().request.clone() };
-    let forged = Request { reader: grant.reader().address(), ..showing.clone() };
-    let requests = [showing, forged].map(|request| request.sign(&ctx.network, &stranger));
-    requests.iter().for_each(|request| ctx.probe.offer(Flaw::Forbidden, request));
+    let on_ledger = Warrant::Ledger(ctx.request_on_ledger(&stranger, &[handle]).request().request.clone());
+    let own = *ctx.new_client().session_of(&stranger).permit();
+    let forged = Permit { account: grant.reader().address(), ..own.permit }.sign(&ctx.network, &stranger);
+    let read =
+        Read { grants: grant.list().iter().map(|list| list.to_vec()).collect(), ..Read::new(vec![handle]) };
+    let direct = [own, forged].map(|permit| Warrant::Permit { permit, read: read.clone() });
+    direct.iter().for_each(|warrant| ctx.probe.offer(Flaw::Forbidden, || warrant.clone()));
 
-    let direct = requests.map(|signed| Want::direct(signed, block));
-    let add = direct.into_iter().chain([Want::OnLedger { id: own.id(), block }]).collect();
-    key_nodes.send(any_class(), &WantShares { cancel: Vec::new(), add });
+    let values = strangers.values(handle).await;
+    let asks =
+        direct.into_iter().chain([on_ledger]).map(|warrant| ShareAsk { warrant, values: values.clone() });
+    strangers.key_nodes.send(any_class(), block, asks);
     Ok(())
 }
 
-/// The strangers share their streams, since more of them would only push each other out. Nothing that they ask for
-/// may be answered.
-fn strangers_streams(ctx: &LoadContext) -> Intruders {
-    let key_nodes: Vec<_> = ctx.network.key_nodes.iter().map(|node| Peer::new(&node.url)).collect();
-    let recorder = ctx.recorder.clone();
-    Intruders::start(&key_nodes, &ctx.asks, move |key_node, id| {
-        let text = format!("key node {key_node} gave a stranger its share, for request {id}");
-        recorder.record(Record::Finding { violation: Violation::Leaked, text });
-    })
+/// What all strangers share. Nothing that they ask for may be answered.
+struct Strangers {
+    key_nodes: Intruders,
+    evidence: Evidence,
+}
+
+impl Strangers {
+    fn new(ctx: &LoadContext) -> Self {
+        let (recorder, network) = (ctx.recorder.clone(), ctx.network.clone());
+        let key_nodes = Intruders::new(Peer::key_nodes(&ctx.network), &ctx.asks, move |key_node, warrant| {
+            let text =
+                format!("key node {key_node} gave a stranger its share, for {}", id_of(warrant, &network));
+            recorder.record(Record::Finding { violation: Violation::Leaked, text });
+        });
+        Self { key_nodes, evidence: Evidence::start(&ctx.network) }
+    }
+
+    async fn values(&self, handle: Handle) -> Values {
+        timeout(VALUES_PATIENCE, self.evidence.values(&[handle]))
+            .await
+            .unwrap_or_else(|_| forged_values(&[handle]))
+    }
 }
 
 fn any_class() -> veilpay_protocol::Class {

@@ -1,4 +1,5 @@
-//! Funding: once its runs are final, an employer proves that the treasury covers them, through the shipped client.
+//! Funding: an employer proves that the treasury covers its runs. A run's last batch asks for that. If another run was in
+//! the way, it is asked for afterwards, through the shipped client.
 
 use std::{
     collections::BTreeSet,
@@ -7,16 +8,18 @@ use std::{
 };
 
 use alloy_primitives::{Address, B256, Bytes, Log};
+use alloy_sol_types::SolCall;
 use anyhow::{Result, anyhow};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::join_all, stream};
 use tokio::{
     sync::{Mutex, watch},
     time::sleep,
 };
-use veilpay_chain::{SendError, Status, Tag};
+use veilpay_chain::{Pending, SendError, Status, Tag};
 use veilpay_payroll::{Keys, Native};
 use veilpay_payroll_client::{
-    Employer, Error, Firm, Host, HostError, Message, Network, Opened, Opening, Plaintext, TxLog,
+    Employer, Error, Firm, Host, HostError, Message, Network, Opened, Opening, Plaintext, Plaintexts, TxLog,
+    abi::Contract, checks_in,
 };
 use veilpay_protocol::{Handle, Identity};
 
@@ -57,7 +60,7 @@ impl Runs {
     }
 }
 
-/// Returns once the firm's `run` is funded for good.
+/// Returns once the firm's `run` is funded for good. `last` is its last batch, as it was first sent.
 ///
 /// A proof is of the whole treasury, and any payment voids it. So a run that is not funded when the next begins is
 /// funded together with that one.
@@ -67,8 +70,18 @@ pub async fn fund(
     firm: usize,
     run: usize,
     runs: &Arc<Runs>,
+    last: &Pending,
 ) -> Result<()> {
+    let payroll = fixtures.apps.payrolls[firm];
+    let attested = attest(ctx, payroll, last).await;
     let (mut funded, mut progress) = (runs.funded.lock().await, runs.progress.subscribe());
+    if let Some(call) = attested.filter(|_| *funded <= run) {
+        let clerk = Clerk::of(ctx, fixtures, firm, runs.clone(), run + 1);
+        match clerk.send(payroll, call.abi_encode().into(), None).await {
+            Ok(_) => *funded = run + 1,
+            Err(error) => tracing::debug!(%error, "the funding that a batch asked for is void"),
+        }
+    }
     while *funded <= run {
         let begun = progress.wait_for(|it| it.open == 0).await?.begun;
         let clerk = Clerk::of(ctx, fixtures, firm, runs.clone(), begun);
@@ -89,6 +102,26 @@ pub async fn fund(
         }
     }
     Ok(())
+}
+
+/// As the shipped host does, it asks the key nodes as soon as a block has the batch. `None` unless that is final with a request.
+async fn attest(
+    ctx: &LoadContext,
+    payroll: Address,
+    last: &Pending,
+) -> Option<Contract::finalizeFundingCall> {
+    let checks = checks_in(payroll, &last.included().await.ok()?.logs);
+    let signatures = join_all(checks.iter().map(async |&check| {
+        let (_, signatures) = ctx.read_public(Handle(check), |id| ctx.gas.requested_for_funding(id)).await;
+        ctx.funding_reads.fetch_add(1, Relaxed);
+        signatures
+    }));
+    let stands = async {
+        let is_same = last.finalized().await.is_ok_and(|it| checks_in(payroll, &it.logs) == checks);
+        (is_same && !checks.is_empty()).then_some(()).ok_or(())
+    };
+    let (signatures, ()) = tokio::try_join!(signatures.map(Ok), stands).ok()?;
+    Some(Contract::finalizeFundingCall { checks, signatures })
 }
 
 /// In a firm with a token, nobody can draw until the limits are funded. This is a part of set-up. Gives its last block.
@@ -218,6 +251,13 @@ impl Host for Clerk {
         Ok(self.prover.inputs(values.collect()).await)
     }
 
+    async fn encrypt_batch(&self, app: Address, batch: Plaintexts) -> Result<Bytes, HostError> {
+        Ok(self
+            .prover
+            .run(move |it| it.prove_batch(Destination { app, sender: batch.sender }, &batch.values))
+            .await)
+    }
+
     async fn open(&self, reader: Address, handles: &[B256], how: Opening) -> Result<Vec<Opened>, HostError> {
         if self.begun == 0 {
             return self.native.open(reader, handles, how).await;
@@ -229,8 +269,8 @@ impl Host for Clerk {
         let handles: Vec<_> = handles.iter().copied().map(Handle).collect();
         let (ctx, employer) = (self.ctx.clone(), self.employer.clone());
         let opened =
-            self.read(async move { ctx.read_limbs(&employer, &handles).await }).await.values.into_iter();
-        Ok(opened.map(|it| Opened { value: it.value, limbs: it.limbs.unwrap_or_default() }).collect())
+            self.read(async move { ctx.read_final(&employer, &handles).await }).await.values.into_iter();
+        Ok(opened.map(|it| Opened { value: it.value, limbs: Vec::new() }).collect())
     }
 
     async fn attest(&self, handle: B256) -> Result<(i128, Bytes), HostError> {

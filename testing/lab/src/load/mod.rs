@@ -22,7 +22,9 @@ pub use self::{funding::fund_limits, reading::PAUSE};
 use crate::{context::LoadContext, fixtures::Fixtures, population::Population};
 
 pub const PAYMENT: Work = Work { adds: 21, muls: 5, inputs: 1 };
-/// The largest firm's. A small one has fewer carries.
+/// Its proof's verdict, and adding that to the payments that are lost.
+const BATCH: Work = Work { adds: 2, muls: 1, inputs: 0 };
+/// Room for two requests, since the next run may void the first.
 const FUNDING: Work = Work { adds: 9, muls: 5, inputs: 5 };
 /// What a token adds to that: the proof of the gross, the reserves, and the payees' shares in both of its steps.
 const REMITTANCE: Work = Work { adds: 28, muls: 14, inputs: 5 };
@@ -41,7 +43,10 @@ pub fn work_of_firms(population: &Population) -> Vec<Work> {
     let mut all: Vec<_> = population
         .firms
         .iter()
-        .map(|firm| (PAYMENT * firm.workers.len() + funding) * scenario.pay.runs)
+        .map(|firm| {
+            (PAYMENT * firm.workers.len() + BATCH * firm.workers.len().div_ceil(scenario.pay.batch) + funding)
+                * scenario.pay.runs
+        })
         .collect();
     let chains =
         sums::chains(population).into_iter().map(|chain| (chain.firm, INPUT + ADDITION * chain.picks.len()));

@@ -2,14 +2,16 @@
 
 use std::{collections::HashMap, sync::Arc, thread::available_parallelism, vec};
 
+use alloy_primitives::B256;
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
-    task::spawn_blocking,
+    task::{JoinHandle, spawn_blocking},
 };
-use veilpay_chain::{SendError, Tx};
-use veilpay_payroll_client::bindings;
+use veilpay_chain::{Pending, SendError, Tx};
+use veilpay_payroll_client::{Step, Witnesses, abi, bindings};
+use veilpay_payroll_rules::{AMOUNT_LIMBS, Cents, Micros};
 use veilpay_scenario::PayTransaction;
 
 use super::{
@@ -22,23 +24,37 @@ use crate::{
     fixtures::Fixtures,
     indexer::{Subject, Watch},
     measure::Class,
-    prover::{Destination, bytes_of},
+    population::Population,
+    prover::Destination,
 };
 
-/// Bonuses that a shard proves for runs that have not begun, beside those of its largest run. Each takes 1 KB.
+/// Bonuses that a shard proves for runs that have not begun, beside those of its largest run. Each takes 0.5 KB.
 /// That is five minutes of a whole payday.
 const BONUSES_AHEAD: usize = 65_536;
 
 /// One payslip reader in so many starts cold.
 const COLD_EVERY: usize = 50;
 
-/// A run's transactions, and its room among the bonuses that are proved ahead.
-type Approved = (Vec<Tx>, OwnedSemaphorePermit);
+/// So long before it is due, an employer looks at its treasury and signs a run.
+const SIGNING_AHEAD_S: f64 = 2.0;
+
+/// A run's batches, of which the last ends with the witnesses of its funding.
+struct Proved {
+    first: PayTransaction,
+    batches: Vec<abi::Batch>,
+    /// The treasury that they begin with, if all earlier runs are paid and no later one.
+    before: Micros,
+    witnesses: Witnesses,
+    /// Among the bonuses that are proved ahead.
+    room: OwnedSemaphorePermit,
+}
+
+type Signed = (JoinHandle<Result<Vec<Tx>>>, OwnedSemaphorePermit);
 
 pub struct ProvedRuns {
     schedule: Vec<PayTransaction>,
     /// In the order in which they begin.
-    approved: mpsc::UnboundedReceiver<Approved>,
+    proved: mpsc::UnboundedReceiver<Proved>,
 }
 
 /// Returns once the window is full or every bonus is proved. The rest are proved as the window moves.
@@ -61,21 +77,32 @@ pub async fn prove_ahead(ctx: &Arc<LoadContext>, fixtures: &Arc<Fixtures>) -> Pr
     };
     let (at_first, window) = (runs.iter().scan(0, in_window).count(), Arc::new(Semaphore::new(ahead)));
 
-    let (proved, approved) = mpsc::unbounded_channel();
+    let (done, proved) = mpsc::unbounded_channel();
     let (filled, is_filled) = tokio::sync::oneshot::channel::<()>();
     let (of, fixtures) = (ctx.clone(), fixtures.clone());
     ctx.spawn_service(async move {
         let (mut filled, mut count) = ((at_first != 0).then_some(filled), 0);
         let cores = available_parallelism().map_or(1, usize::from);
-        let prove = |run: Vec<PayTransaction>| async {
-            let permit = window.clone().acquire_many_owned(room(&run) as u32).await?;
-            anyhow::Ok((approve(&of, &fixtures, run).await?, permit))
+        let mut spent = HashMap::<usize, Micros>::new();
+        let prove = |run: Vec<PayTransaction>| {
+            let (before, witnesses) = funding_of(&of.population, &run, spent.entry(run[0].firm).or_default());
+            let (of, fixtures, window) = (&of, &fixtures, window.clone());
+            async move {
+                let room = window.acquire_many_owned(room(&run) as u32).await?;
+                let (first, values) = (run[0].clone(), witnesses.values()?);
+                let batch = |pay: PayTransaction| {
+                    let witnesses = if pay.ends_run { values.clone() } else { Vec::new() };
+                    prove_batch(of, fixtures, pay, witnesses)
+                };
+                let batches = stream::iter(run).map(batch).buffered(cores).collect().await;
+                anyhow::Ok(Proved { first, batches, before, witnesses, room })
+            }
         };
         let mut ready = stream::iter(runs).map(prove).buffered(cores);
         while let Some(next) = ready.try_next().await? {
             count += 1;
             filled.take_if(|_| count == at_first);
-            if proved.send(next).is_err() {
+            if done.send(next).is_err() {
                 break;
             }
         }
@@ -83,47 +110,84 @@ pub async fn prove_ahead(ctx: &Arc<LoadContext>, fixtures: &Arc<Fixtures>) -> Pr
     });
     // Nothing is ever sent: the sender is dropped.
     let _ = is_filled.await;
-    ProvedRuns { schedule, approved }
+    ProvedRuns { schedule, proved }
 }
 
-/// Batches of one run, with fresh inputs and one approval. Each is sent once: if a reorganization drops it, another is made.
-async fn approve(
-    ctx: &Arc<LoadContext>,
+/// The treasury before a run, and what its funding shows. It adds the run to what the firm has `spent`.
+fn funding_of(population: &Population, run: &[PayTransaction], spent: &mut Micros) -> (Micros, Witnesses) {
+    let (firm, number, has_token) =
+        (&population.firms[run[0].firm], run[0].run, population.scenario.firms.token);
+    let cents =
+        |worker: usize| population.workers[worker].salary_cents + population.bonus_cents(worker, number);
+    let gross = Micros::from(Cents(firm.workers.clone().map(cents).sum()));
+    let limits =
+        population.workers[firm.workers.clone()].iter().filter_map(|it| it.limit_cents.filter(|_| has_token));
+    let before = Micros(Micros::from(Cents(firm.funding_cents)).0 - spent.0);
+    spent.0 += gross.0;
+    let free = Micros(before.0 - gross.0 - Micros::from(Cents(limits.sum())).0);
+    (before, Witnesses { free, regular: has_token.then_some(gross), ..Witnesses::default() })
+}
+
+/// With fresh inputs, which end with `witnesses`.
+async fn prove_batch(
+    ctx: &LoadContext,
     fixtures: &Fixtures,
-    batches: Vec<PayTransaction>,
-) -> Result<Vec<Tx>> {
-    let (population, firm) = (&ctx.population, batches[0].firm);
-    let (app, account) =
-        (fixtures.apps.payrolls[firm], |worker: usize| population.workers[worker].identity().address());
-    let prove = |pay: PayTransaction| async move {
-        let to = |worker| Destination { app, sender: bindings::pay(&apps::period(pay.run), account(worker)) };
-        let cents =
-            population.paid_by(&pay).map(|worker| (to(worker), population.bonus_cents(worker, pay.run)));
-        let bonuses = bytes_of(fixtures.prover.amounts(cents.collect()).await);
-        apps::batch(pay.run, population.paid_by(&pay).map(account).zip(bonuses))
-    };
-    // Only a few wait for the provers, so that one which is made again does not queue behind a whole run.
-    let steps: Vec<_> = stream::iter(batches).map(prove).buffered(2).collect().await;
-    let ctx = ctx.clone();
-    let sign = move || {
-        let firm = &ctx.population.firms[firm];
-        apps::approve(&ctx.network, &firm.employer, app, firm.workers.len(), &steps)
-    };
-    Ok(spawn_blocking(sign).await?.into_iter().map(Tx::once).collect())
+    pay: PayTransaction,
+    witnesses: Vec<(u64, u8)>,
+) -> abi::Batch {
+    let population = &ctx.population;
+    let accounts =
+        Vec::from_iter(population.paid_by(&pay).map(|it| population.workers[it].identity().address()));
+    let bonuses =
+        population.paid_by(&pay).map(|worker| (population.bonus_cents(worker, pay.run), AMOUNT_LIMBS));
+    let sender = bindings::batch(&apps::period(pay.run), &accounts);
+    let to = Destination { app: fixtures.apps.payrolls[pay.firm], sender };
+    apps::batch(pay.run, accounts, fixtures.prover.batch_ahead(to, bonuses.chain(witnesses).collect()).await)
 }
 
-pub async fn play_employers(
+/// Under one approval. Each is sent once: if a reorganization drops it, another is made.
+fn approve(ctx: &LoadContext, fixtures: &Fixtures, firm: usize, steps: &[Step]) -> Vec<Tx> {
+    let (app, firm) = (fixtures.apps.payrolls[firm], &ctx.population.firms[firm]);
+    apps::approve(&ctx.network, &firm.employer, app, firm.workers.len(), steps)
+        .into_iter()
+        .map(Tx::once)
+        .collect()
+}
+
+/// A request names the treasury that its run begins with, which is known only once the run before is funded. Until
+/// then it names none, and the batch only pays.
+async fn sign_runs(
     ctx: Arc<LoadContext>,
     fixtures: Arc<Fixtures>,
-    mut proved: ProvedRuns,
+    mut proved: mpsc::UnboundedReceiver<Proved>,
+    signed: mpsc::UnboundedSender<Signed>,
 ) -> Result<()> {
+    while let Some(Proved { first, mut batches, before, witnesses, room }) = proved.recv().await {
+        ctx.clock().until((first.due_s - SIGNING_AHEAD_S).max(0.0)).await;
+        let basis =
+            fixtures.indexer.model.lock().settled_at(first.firm, before.0).map_or(B256::ZERO, |it| it.0);
+        let (ctx, fixtures) = (ctx.clone(), fixtures.clone());
+        let sign = move || {
+            let request = witnesses.request(basis, ctx.population.firms[first.firm].workers.len())?;
+            let last = batches.pop().map(|it| Step::pay(it, Some(request)));
+            let steps = Vec::from_iter(batches.into_iter().map(|it| Step::pay(it, None)).chain(last));
+            Ok(approve(&ctx, &fixtures, first.firm, &steps))
+        };
+        signed.send((spawn_blocking(sign), room)).ok().context("the employers have stopped")?;
+    }
+    Ok(())
+}
+
+pub async fn play_employers(ctx: Arc<LoadContext>, fixtures: Arc<Fixtures>, runs: ProvedRuns) -> Result<()> {
     let (mut unsent, mut firms) = (HashMap::<_, vec::IntoIter<Tx>>::new(), HashMap::<_, Arc<Runs>>::new());
-    for pay in proved.schedule {
+    let (sign, mut signed) = mpsc::unbounded_channel();
+    ctx.spawn(sign_runs(ctx.clone(), fixtures.clone(), runs.proved, sign));
+    for pay in runs.schedule {
         let PayTransaction { due_s, firm, run, .. } = pay;
         let (runs, mut room) = (firms.entry(firm).or_default().clone(), None);
         if pay.workers.start == 0 {
-            let (transactions, permit) = proved.approved.recv().await.context("a run was not proved")?;
-            unsent.insert((firm, run), transactions.into_iter());
+            let (transactions, permit) = signed.recv().await.context("a run was not proved")?;
+            unsent.insert((firm, run), transactions.await??.into_iter());
             room = Some(permit);
         }
         ctx.until(due_s).await;
@@ -136,13 +200,6 @@ pub async fn play_employers(
             let totals = fixtures.indexer.sightings.watch(Subject::Totals { firm, run });
             let employer = ctx.population.firms[firm].employer.clone();
             ctx.spawn(ctx.clone().read_when_seen(Class::FirmTotal, due_s, employer, totals));
-            let (of, fixtures, runs) = (ctx.clone(), fixtures.clone(), runs.clone());
-            ctx.spawn(async move {
-                let wait = of.waits.begin(Class::Funded, due_s);
-                funding::fund(&of, &fixtures, firm, run, &runs).await?;
-                of.waits.end(wait, of.now_s());
-                Ok(())
-            });
         }
         ctx.spawn(land(ctx.clone(), fixtures.clone(), pay, tx, runs));
     }
@@ -181,7 +238,17 @@ async fn land(
     runs: Arc<Runs>,
 ) -> Result<()> {
     let employer = &ctx.population.firms[pay.firm].employer;
+    let funded = pay.ends_run.then(|| ctx.waits.begin(Class::Funded, pay.due_s));
     let mut pending = ctx.send_due(employer, tx, pay.due_s).await;
+    if let Some(wait) = funded {
+        let (of, fixtures, runs, last) =
+            (ctx.clone(), fixtures.clone(), runs.clone(), Pending::clone(&pending));
+        ctx.spawn(async move {
+            funding::fund(&of, &fixtures, pay.firm, pay.run, &runs, &last).await?;
+            of.waits.end(wait, of.now_s());
+            Ok(())
+        });
+    }
     loop {
         match pending.finalized().await {
             Ok(receipt) => {
@@ -190,8 +257,8 @@ async fn land(
                 return Ok(());
             }
             Err(SendError::Dropped) => {
-                let again = approve(&ctx, &fixtures, vec![pay.clone()]).await?.remove(0);
-                pending = ctx.send(employer, again).await;
+                let again = Step::pay(prove_batch(&ctx, &fixtures, pay.clone(), Vec::new()).await, None);
+                pending = ctx.send(employer, approve(&ctx, &fixtures, pay.firm, &[again]).remove(0)).await;
             }
             Err(error) => {
                 return Err(anyhow::Error::new(error).context(format!("firm {} cannot pay", pay.firm)));

@@ -10,11 +10,11 @@ use alloy_primitives::{Address, Bytes};
 use anyhow::Result;
 use futures::FutureExt;
 use tokio::{sync::oneshot, time::sleep};
-use veilpay_adversary::Flaw;
+use veilpay_adversary::{Flaw, warrant_of};
 use veilpay_chain::{Pending, Tx};
 use veilpay_checker::{Opened, Record};
 use veilpay_client::{Client, Decrypt, Decrypted, Error};
-use veilpay_protocol::{Handle, Identity, RequestId, abi::Decryption};
+use veilpay_protocol::{ANYONE, Handle, Identity, RequestId, abi::Decryption};
 
 use crate::{context::LoadContext, indexer::Watch, measure::Class};
 
@@ -51,10 +51,20 @@ impl LoadContext {
         Person { identity: person.identity.clone(), client, ..*person }
     }
 
-    /// Signs a request of someone who has just arrived. `entitled` says that it is owed an answer even if it
+    /// A read of someone who has just arrived. `entitled` says that it is owed an answer even if it
     /// never reaches the ledger.
     pub fn request(&self, reader: &Identity, handles: &[Handle], entitled: bool) -> Decrypt {
         self.request_through(&self.new_client(), reader, handles, None, false, entitled)
+    }
+
+    /// The same, for values that no permanent grant covers.
+    pub fn request_on_ledger(&self, reader: &Identity, handles: &[Handle]) -> Decrypt {
+        self.request_through(&self.new_client(), reader, handles, None, true, false)
+    }
+
+    /// Has the probe ask key nodes for these directly, under a permit of the reader.
+    pub fn probe_revocable(&self, reader: &Identity, handles: &[Handle]) {
+        self.probe.offer(Flaw::Revocable, || warrant_of(self.new_client().decrypt(reader, handles).call(0)));
     }
 
     fn request_through(
@@ -66,6 +76,8 @@ impl LoadContext {
         is_via_ledger: bool,
         entitled: bool,
     ) -> Decrypt {
+        // A table's rule needs no list.
+        let grant = grant.filter(|list| list.iter().all(|it| it.table().is_none()));
         // Nobody gives up: the end of the run cuts off whoever still waits.
         let request = client.decrypt(reader, handles).grants(grant).timeout(Duration::MAX);
         let request = if is_via_ledger { request.via_ledger() } else { request };
@@ -76,8 +88,8 @@ impl LoadContext {
     /// Whether the request ends with verified plaintext. After a refusal its reader no longer waits for it,
     /// even if a reorganization then lets it through.
     pub async fn answer(&self, request: Decrypt) -> bool {
-        let id = request.id();
-        self.outcome(id, request.await.as_ref())
+        let (id, reader) = (request.id(), request.reader());
+        self.outcome(id, reader, request.await.as_ref())
     }
 
     /// A read that is due and allowed. It is for whatever `handles` gives at the time of each attempt.
@@ -124,12 +136,14 @@ impl LoadContext {
                 &reader.identity,
                 &handles,
                 subject.grant(),
-                false,
+                subject.grant().is_none(),
                 true,
             );
             let request = request.final_after(subject.final_at().map(drop));
-            let flaw = if subject.grant().is_some() { Flaw::Early } else { Flaw::Revocable };
-            self.probe.offer(flaw, request.request());
+            match subject.grant() {
+                Some(_) => self.probe.offer(Flaw::Early, || warrant_of(request.call(0))),
+                None => self.probe_revocable(&reader.identity, &handles),
+            }
             let id = request.id();
             let made = on_request(id);
             tokio::select! {
@@ -182,15 +196,15 @@ impl LoadContext {
         }
     }
 
-    /// Each limb of handles whose grants are final.
-    pub async fn read_limbs(&self, reader: &Arc<Identity>, handles: &[Handle]) -> Decrypted {
+    /// Handles whose grants are final.
+    pub async fn read_final(&self, reader: &Arc<Identity>, handles: &[Handle]) -> Decrypted {
         let client = self.in_bulk(&self.person(reader)).client;
         loop {
-            let request = client.decrypt(reader, handles).unfolded().grants([]).timeout(Duration::MAX);
+            let request = client.decrypt(reader, handles).grants([]).timeout(Duration::MAX);
             let id = request.id();
             self.asked(id, reader.address(), handles, true);
             let answer = request.await;
-            self.outcome(id, answer.as_ref());
+            self.outcome(id, reader.address(), answer.as_ref());
             match answer {
                 Ok(decrypted) => return decrypted,
                 Err(_) => sleep(PAUSE).await,
@@ -205,10 +219,10 @@ impl LoadContext {
         loop {
             let request = client.decrypt_public(&[handle]).timeout(Duration::MAX);
             let id = request.id();
-            self.asked(id, request.request().request.reader, &[handle], false);
+            self.asked(id, ANYONE, &[handle], false);
             on_request(id);
             let attested = request.await;
-            self.outcome(id, attested.as_ref().map(|attested| &attested.decrypted));
+            self.outcome(id, ANYONE, attested.as_ref().map(|attested| &attested.decrypted));
             match attested.map(|mut attested| (attested.decrypted.values.pop(), attested.signatures.pop())) {
                 Ok((Some(opened), Some(signatures))) => return (opened.value, signatures),
                 _ => sleep(PAUSE).await,
@@ -227,16 +241,21 @@ impl LoadContext {
         self.recorder.record(Record::Asked { request, reader, handles, entitled });
     }
 
-    fn outcome(&self, request: RequestId, outcome: Result<&Decrypted, &Error>) -> bool {
+    fn outcome(&self, request: RequestId, reader: Address, outcome: Result<&Decrypted, &Error>) -> bool {
         match outcome {
-            Ok(Decrypted { values, .. }) => {
+            Ok(&Decrypted { id, ref values }) => {
+                // The client has gone by the ledger, or has renewed its permit.
+                if id != request {
+                    self.recorder.record(Record::Withdrawn { request });
+                    self.asked(id, reader, &Vec::from_iter(values.iter().map(|opened| opened.handle)), true);
+                }
                 self.plaintexts.add(self.now_s(), values.len());
                 let opened = values.iter().map(|opened| Opened {
                     value: opened.value,
                     digest: opened.digest.0,
                     key_nodes: opened.key_nodes.clone(),
                 });
-                self.recorder.record(Record::Answered { request, opened: opened.collect() });
+                self.recorder.record(Record::Answered { request: id, opened: opened.collect() });
             }
             Err(error) => {
                 self.recorder.record(Record::Refused { request, reason: error.to_string() });

@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use tokio::time::sleep;
-use veilpay_adversary::Flaw;
 use veilpay_chain::{Pending, SendError, Status, Tx};
 use veilpay_protocol::{Handle, Identity};
 
@@ -78,8 +77,8 @@ impl Audit {
     fn ask_for_both_kinds(&self) {
         let (revocable, kept) = (self.handles[0], self.fixtures.amounts[usize::from(self.kept_pick())]);
         for handles in [[revocable, kept], [kept, revocable]] {
-            let (ctx, request) = (self.ctx.clone(), self.ctx.request(&self.auditor, &handles, false));
-            ctx.probe.offer(Flaw::Revocable, request.request());
+            let (ctx, request) = (self.ctx.clone(), self.ctx.request_on_ledger(&self.auditor, &handles));
+            ctx.probe_revocable(&self.auditor, &handles);
             self.ctx.spawn(async move {
                 ctx.answer(request).await;
                 Ok(())
@@ -90,7 +89,7 @@ impl Audit {
     /// Through a gateway, and straight to the ledger. Returns once the one is refused and the other in a block.
     async fn ask_without_a_grant(&self) -> Result<()> {
         let ctx = &self.ctx;
-        let direct = ctx.request(&self.auditor, &self.handles, false);
+        let direct = ctx.request_on_ledger(&self.auditor, &self.handles);
         let submitted = ctx.submit_directly(&ctx.population.bad_sender(), &direct).await;
         let (of, pending) = (ctx.clone(), submitted.clone());
         ctx.spawn(async move {
@@ -108,8 +107,8 @@ impl Audit {
         let ctx = &self.ctx;
         let wait = ctx.waits.begin(Class::Audit, ctx.now_s());
         while grant.status() != Status::Dropped {
-            let request = ctx.request(&self.auditor, &self.handles, false);
-            ctx.probe.offer(Flaw::Revocable, request.request());
+            let request = ctx.request_on_ledger(&self.auditor, &self.handles);
+            ctx.probe_revocable(&self.auditor, &self.handles);
             let allowed = self.fixtures.indexer.sightings.watch(Subject::Request(request.id()));
             let of = ctx.clone();
             let mut answer = Box::pin(async move { of.answer(request).await });

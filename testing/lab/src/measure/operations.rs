@@ -41,9 +41,13 @@ pub enum Cost {
 impl Cost {
     pub fn of(operation: &Operation) -> Self {
         match operation {
-            Operation::Input(_) => Self::Input,
+            Operation::Input(_) | Operation::BatchedInput(..) => Self::Input,
             Operation::Mul(..) | Operation::Fold(_) => Self::Mul,
-            Operation::Add(..) | Operation::Sub(..) | Operation::Neg(_) | Operation::Constant(_) => Self::Add,
+            Operation::Add(..)
+            | Operation::Sub(..)
+            | Operation::Neg(_)
+            | Operation::Constant(_)
+            | Operation::Verdict(_) => Self::Add,
         }
     }
 }

@@ -47,6 +47,10 @@ pub enum Metric {
     MachineBusyS,
     /// The same for the time in which it had work, and its host ran another machine.
     MachineStolenS,
+    /// The part of its busy time that was the kernel's, which mostly sends and receives.
+    MachineKernelS,
+    /// The time in which it had nothing to do but wait for its disk.
+    MachineDiskS,
     /// An operator's pad, divided by its slots.
     SlotsBusyS,
 
@@ -76,11 +80,10 @@ pub enum Metric {
 pub type Values = BTreeMap<Metric, f64>;
 
 /// The fields of nodes' statuses, of which each role has some.
-const STATUS_FIELDS: [(&str, Metric); 5] = [
+const STATUS_FIELDS: [(&str, Metric); 4] = [
     ("head", Metric::Head),
     ("recorded_through", Metric::RecordedThrough),
     ("backlog", Metric::Backlog),
-    ("waiting_requests", Metric::Waiting),
     ("open_requests", Metric::Waiting),
 ];
 
@@ -89,6 +92,9 @@ pub struct Sample {
     pub unix_s: f64,
     pub name: String,
     pub role: String,
+    /// The writer of its file, of which each machine has one.
+    #[serde(default)]
+    pub machine: String,
     pub values: Values,
 }
 
@@ -177,11 +183,8 @@ impl Sampler {
     pub fn machine(&self, roles: &str) {
         self.every_second(self.writer.clone(), roles, |_| async {
             let read = |file| fs::read_to_string(file).unwrap_or_default();
-            [traffic(&read("/proc/net/dev")), machine_time(&read("/proc/stat"))]
-                .into_iter()
-                .flatten()
-                .flatten()
-                .collect()
+            let time = machine_time(&read("/proc/stat")).into_iter().flatten();
+            time.chain(traffic(&read("/proc/net/dev")).into_iter().flatten()).collect()
         });
     }
 
@@ -201,6 +204,7 @@ impl Sampler {
         F: Future<Output = Values> + Send,
     {
         let (role, file, latest) = (role.to_owned(), self.file.clone(), self.latest.clone());
+        let machine = self.writer.clone();
         self.tasks.lock().spawn(async move {
             let mut seconds = interval(SAMPLE_EVERY);
             seconds.set_missed_tick_behavior(MissedTickBehavior::Skip);
@@ -210,6 +214,7 @@ impl Sampler {
                     unix_s: unix_s(),
                     name: name.clone(),
                     role: role.clone(),
+                    machine: machine.clone(),
                     values: read(count).await,
                 };
                 if let Err(error) = file.append(std::slice::from_ref(&sample)) {
@@ -255,15 +260,17 @@ fn folder_bytes(dir: &Path) -> u64 {
     fs::read_dir(dir).into_iter().flatten().flatten().filter_map(bytes).sum()
 }
 
-fn machine_time(stat: &str) -> Option<[(Metric, f64); 2]> {
+fn machine_time(stat: &str) -> Option<[(Metric, f64); 4]> {
     let ticks: Vec<f64> =
         stat.lines().next()?.split_whitespace().filter_map(|field| field.parse().ok()).collect();
-    let &[user, nice, system, _idle, _iowait, irq, softirq, steal, ..] = &ticks[..] else { return None };
+    let &[user, nice, system, _idle, iowait, irq, softirq, steal, ..] = &ticks[..] else { return None };
     let cores = stat.lines().skip(1).filter(|line| line.starts_with("cpu")).count();
     let each_s = |ticks: f64| ticks / 100.0 / cores.max(1) as f64;
     Some([
         (Metric::MachineBusyS, each_s(user + nice + system + irq + softirq)),
         (Metric::MachineStolenS, each_s(steal)),
+        (Metric::MachineKernelS, each_s(system + irq + softirq)),
+        (Metric::MachineDiskS, each_s(iowait)),
     ])
 }
 
@@ -288,6 +295,8 @@ mod tests {
                           tun0: 900000 1 0 0 0 0 0 0 1900000 1\n eth0: 1000000 1 0 0 0 0 0 0 2000000 1";
         assert_eq!(traffic(interfaces), Some([(Metric::ReceivedMb, 1.0), (Metric::SentMb, 2.0)]));
         let time = machine_time("cpu  300 0 80 900 70 10 10 100 0 0\ncpu0 1\ncpu1 1\nintr 5");
-        assert_eq!(time, Some([(Metric::MachineBusyS, 2.0), (Metric::MachineStolenS, 0.5)]));
+        let metrics =
+            [Metric::MachineBusyS, Metric::MachineStolenS, Metric::MachineKernelS, Metric::MachineDiskS];
+        assert_eq!(Values::from(time.unwrap()), metrics.into_iter().zip([2.0, 0.5, 0.5, 0.35]).collect());
     }
 }

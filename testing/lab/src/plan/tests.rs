@@ -48,19 +48,16 @@ fn replicas_mirrors_and_gateways_each_get_an_equal_part_of_their_callers() {
     let plan = shipped("national.toml").save(&folder.path().join("plan")).unwrap();
     let first = |list: String| list.split(',').find(|url| url.ends_with("#first")).unwrap().to_owned();
     let sources = plan.all(Service::Mirror).map(|it| first(plan.ledger_for(it, plan.replica_urls())));
-    assert_eq!(least_and_most(3, sources), [4, 4]);
+    assert_eq!(least_and_most(3, sources), [2, 2]);
     let followers = plan
         .processes
         .iter()
         .filter(|it| ![Service::Ledger, Service::Witness, Service::Mirror].contains(&it.service));
-    assert_eq!(
-        least_and_most(12, followers.map(|it| first(plan.ledger_for(it, plan.ledger_urls())))),
-        [4, 5]
-    );
+    assert_eq!(least_and_most(6, followers.map(|it| first(plan.ledger_for(it, plan.ledger_urls())))), [8, 9]);
 
     let network = Network { gateways: plan.committee().unwrap().gateways, ..Network::default() };
     let known = plan.all(Service::Load).flat_map(|shard| plan.known_to(shard, &network).gateways);
-    assert_eq!(least_and_most(12, known.map(|gateway| gateway.url)), [3, 3]);
+    assert_eq!(least_and_most(6, known.map(|gateway| gateway.url)), [6, 6]);
 }
 
 #[test]

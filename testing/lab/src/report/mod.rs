@@ -6,6 +6,7 @@ mod plot;
 mod regions;
 mod resources;
 mod table;
+mod time_spent;
 
 use std::{collections::BTreeMap, fs, path::Path, time::Instant};
 
@@ -86,6 +87,7 @@ pub struct Report {
     /// The one that had it.
     largest_node: Option<String>,
     harness: Harness,
+    time_spent: time_spent::TimeSpent,
     resources: resources::Resources,
 }
 
@@ -334,6 +336,7 @@ impl Report {
             busy_cores: cpu_s(measured).into_iter().map(busy).collect(),
             node_peak_rss_mb,
             largest_node,
+            time_spent: time_spent::TimeSpent::of(measured),
             resources: resources::Resources::of(measured),
             harness: Harness {
                 cpu_s: rounded(offered.cpu_s),

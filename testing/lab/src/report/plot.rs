@@ -63,7 +63,6 @@ const BACKLOGS: [(&str, &[Line]); 5] = [
     (
         "Requests that wait",
         &[
-            ("fullest key node", Metric::Waiting, "key", f64::max),
             ("all gateways", Metric::Waiting, "gateway", Add::add),
             ("all readers", Metric::Waiting, CLIENTS, Add::add),
         ],

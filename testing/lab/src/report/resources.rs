@@ -62,7 +62,7 @@ fn growths(points: &[(f64, f64)]) -> impl Iterator<Item = (f64, f64, f64)> {
 impl<'a> Timeline<'a> {
     pub fn new(measured: &'a Measurements, steps: f64) -> Self {
         let mut points = BTreeMap::<_, BTreeMap<_, Points>>::new();
-        for Sample { unix_s, name, role, values } in &measured.samples {
+        for Sample { unix_s, name, role, values, .. } in &measured.samples {
             let at_s = unix_s - measured.start_unix_s;
             for (&metric, &value) in values.iter().filter(|_| (-1.0..measured.ended_s + 1.0).contains(&at_s))
             {

@@ -151,6 +151,7 @@ impl fmt::Display for Report {
         }
         self.write_regions(f)?;
         self.write_resources(f)?;
+        write!(f, "{}", self.time_spent)?;
         self.write_limits(f)?;
         self.errors.iter().try_for_each(|error| writeln!(f, "ERROR: {error}"))?;
         writeln!(f, "violations {}; delayed {}", self.violations.total(), self.delayed)?;

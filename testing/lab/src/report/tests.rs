@@ -208,6 +208,7 @@ fn a_wiped_operators_time_counts_across_its_restart_and_its_return_is_timed() {
         unix_s: second.into(),
         name: "operator-05".into(),
         role: "operator".into(),
+        machine: String::new(),
         values: [CpuS, Head, Ready, RecordedThrough].into_iter().zip(values).collect(),
     };
     measured.samples = seconds.into_iter().zip(0..).map(sample).collect();

@@ -25,7 +25,10 @@ use crate::apps;
 const WORKERS_PER_FIRM: usize = 500;
 pub const BATCH: usize = 100;
 pub const OPERATIONS_PER_PAYMENT: u64 = 27;
-pub const OPERATIONS_PER_RUN: u64 = WORKERS_PER_FIRM as u64 * OPERATIONS_PER_PAYMENT;
+/// They carry its proof's verdict into the books.
+const OPERATIONS_PER_BATCH: u64 = 3;
+pub const OPERATIONS_PER_RUN: u64 = WORKERS_PER_FIRM as u64 * OPERATIONS_PER_PAYMENT
+    + (WORKERS_PER_FIRM / BATCH) as u64 * OPERATIONS_PER_BATCH;
 /// Its salaries, and its first run.
 pub const OPERATIONS_PER_FIRM: u64 = WORKERS_PER_FIRM as u64 + OPERATIONS_PER_RUN;
 const FIRMS_AT_ONCE: usize = 8;
@@ -80,18 +83,16 @@ fn first_payday(client: &Client, rng: &mut ChaCha8Rng) -> Result<Payday> {
 impl Employer {
     /// One transaction for each [`BATCH`] of workers.
     pub fn pay_run(&mut self, client: &Client, run: usize, rng: &mut impl Rng) -> Result<Vec<Tx>> {
-        let mut payments = Vec::new();
+        let mut batches = Vec::new();
         self.gross_micros = 0;
-        for &worker in &self.workers {
-            let bonus_cents = rng.gen_range(0..100_000);
-            self.gross_micros += i128::from(SALARY_CENTS + bonus_cents) * 10_000;
-            payments.push((
-                worker,
-                self.input(client, bindings::pay(&apps::period(run), worker), bonus_cents, AMOUNT_LIMBS)?,
-            ));
+        for workers in self.workers.chunks(BATCH) {
+            let bonuses = Vec::from_iter(workers.iter().map(|_| (rng.gen_range(0..100_000), AMOUNT_LIMBS)));
+            self.gross_micros +=
+                bonuses.iter().map(|(cents, _)| i128::from(SALARY_CENTS + cents) * 10_000).sum::<i128>();
+            let sender = bindings::batch(&apps::period(run), workers);
+            let inputs = client.encrypt_batch_blocking(&bonuses, self.payroll, sender)?;
+            batches.push(Step::pay(apps::batch(run, workers.to_vec(), inputs), None));
         }
-        let batches: Vec<_> =
-            payments.chunks(BATCH).map(|batch| apps::batch(run, batch.iter().cloned())).collect();
         Ok(apps::approve(client.network(), &self.identity, self.payroll, self.workers.len(), &batches))
     }
 

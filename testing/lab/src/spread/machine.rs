@@ -17,7 +17,7 @@ use tokio::{
 use veilpay_adversary::Supervisor;
 use veilpay_chain::{Rpc, Sender, Watcher};
 use veilpay_checker::Recorder;
-use veilpay_localnet::deployment;
+use veilpay_localnet::{Role, changes, deployment};
 use veilpay_node::{cleartext, network_file};
 use veilpay_protocol::Network;
 
@@ -139,6 +139,9 @@ impl Machine {
         let network = Arc::new(network_file::read(&file)?);
         self.nodes.start_members(&network).await?;
         self.records.note(Milestone::Running, &())?;
+        if self.shard.is_some_and(Shard::is_lead) && self.plan.scenario.spares > 0 {
+            self.admit_spares(&network).await.context("cannot admit the spares")?;
+        }
 
         let load = self.plan.all(Service::Load).find(|load| load.host == self.nodes.host);
         let network = load.map_or(network.clone(), |load| Arc::new(self.plan.known_to(load, &network)));
@@ -166,6 +169,16 @@ impl Machine {
             (deployment::deploy(&funder, &committee).await?, self.nodes.dir.join(NETWORK_FILE));
         network_file::write(&file, &committee.on(&self.plan.ledger_urls().join(","), deployed))?;
         self.records.note(Milestone::Deployed, &fs::read_to_string(file)?)
+    }
+
+    async fn admit_spares(&self, network: &Network) -> Result<()> {
+        try_join_all(self.remotes.all.iter().map(|it| it.reached::<()>(Milestone::Running))).await?;
+        let watcher = Watcher::start(Rpc::new(self.plan.replica_urls().join(","))?).await?;
+        let key_nodes = self.plan.nodes(Role::Key);
+        let key_nodes =
+            key_nodes.map(|node| Ok(Sender::new(&watcher, Arc::new(self.plan.identity(&node.name())?))));
+        let spares = Vec::from_iter(self.plan.spares()?.iter().map(|spare| spare.address));
+        changes::admit(&key_nodes.collect::<Result<Vec<_>>>()?, network, &spares).await
     }
 
     async fn play_faults(&self) -> Result<Finished> {

@@ -2,55 +2,41 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use veilpay_protocol::stream::{Shares, WantShares};
-use veilpay_protocol::{B256, Class, RequestId, SignedRequest};
+use veilpay_protocol::shares::Warrant;
+use veilpay_protocol::stream::WantResults;
+use veilpay_protocol::{Class, Digest, Handle, RequestId, SignedVotes, Vote, VoteProof};
 
 use crate::stream::End;
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Way {
-    OnLedger,
-    Direct,
-}
-
+#[derive(Default)]
 pub struct BadGateway {
-    /// Every request that anyone has signed, and whether the signer is the reader that it names.
-    pub signed: BTreeMap<RequestId, (SignedRequest, bool)>,
-    /// It cancels all that it wants, and keeps its streams.
+    /// Every read that anyone has made, and whether its signer is the reader that it names.
+    pub heard: BTreeMap<RequestId, (Warrant, bool)>,
+    /// It asks for nothing more.
     pub has_given_up: bool,
-    /// The classes of which it opens streams.
+    /// The classes in which it asks.
     pub classes: Vec<Class>,
-    /// The ids of those, by their one-time keys.
-    pub ids: HashMap<B256, RequestId>,
-    /// Every request on any fork, and where it was seen last.
-    pub placed: BTreeMap<RequestId, u64>,
-    /// By key node. Each way has its own stream, so that an answer shows which way it came.
-    pub streams: Vec<BTreeMap<Way, Stream>>,
-    pub answered: BTreeSet<(usize, RequestId, Way)>,
+    /// By operator.
+    pub streams: BTreeMap<usize, Stream>,
+    /// By what was voted, and then by seat.
+    pub votes: HashMap<(Handle, Digest), BTreeMap<usize, VoteProof>>,
+    /// When to ask each key node for each read again.
+    pub next_ms: BTreeMap<(usize, RequestId), u64>,
+    pub answered: BTreeSet<(usize, RequestId)>,
 }
 
 pub struct Stream {
-    pub end: End<WantShares, Shares>,
-    pub credit: i64,
-    /// When to ask for each request again. That is never, while it is wanted.
-    pub next_ms: BTreeMap<RequestId, u64>,
-    pub is_from_storm: bool,
+    pub end: End<WantResults, SignedVotes>,
+    pub class: Class,
+    pub told: BTreeSet<RequestId>,
 }
 
 impl BadGateway {
-    pub fn new(key_nodes: usize) -> Self {
-        let (signed, ids, placed, answered) = Default::default();
-        let streams = (0..key_nodes).map(|_| BTreeMap::new()).collect();
-        Self { signed, has_given_up: false, classes: Class::ALL.into(), ids, placed, streams, answered }
+    pub fn new() -> Self {
+        Self { classes: Class::ALL.into(), ..Self::default() }
     }
 
-    pub fn id_if_genuine(&self, signed: &SignedRequest) -> Option<RequestId> {
-        let id = self.ids[&signed.request.public_key];
-        let (original, is_genuine) = &self.signed[&id];
-        (*is_genuine && original == signed).then_some(id)
-    }
-
-    pub fn has_every_answer(&self, id: RequestId, way: Way) -> bool {
-        (0..self.streams.len()).all(|key_node| self.answered.contains(&(key_node, id, way)))
+    pub fn votes_for(&self, Vote { handle, digest }: Vote) -> Vec<VoteProof> {
+        self.votes.get(&(handle, digest)).into_iter().flat_map(BTreeMap::values).cloned().collect()
     }
 }

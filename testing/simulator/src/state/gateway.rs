@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use rand::Rng;
-use veilpay_gateway::pool::{Batch, Cursor, PerLane};
+use veilpay_gateway::pool::{Batch, Call, Cursor, ReadKey};
 use veilpay_gateway::{RequestPool, Settings};
-use veilpay_protocol::gateway::DecryptCall;
-use veilpay_protocol::stream::{Shares, WantShares};
-use veilpay_protocol::{BlockId, ChainUpdate, Network, RequestId};
+
+use veilpay_protocol::stream::WantResults;
+use veilpay_protocol::{BlockId, ChainUpdate, Network, PerClass, SignedVotes};
 
 use crate::{
     state::{session::Line, view::View},
@@ -21,15 +21,15 @@ pub struct SimGateway {
     pub is_ready: bool,
     pub head: u64,
     /// The calls whose requests have not arrived yet.
-    pub connections: Vec<End<Line, DecryptCall>>,
-    pub callers: BTreeMap<RequestId, Vec<OpenCall>>,
-    pub key_nodes: PerLane<Vec<Option<End<WantShares, Shares>>>>,
+    pub connections: Vec<End<Line, Call>>,
+    pub callers: BTreeMap<ReadKey, Vec<OpenCall>>,
+    pub operators: PerClass<Vec<Option<End<WantResults, SignedVotes>>>>,
     /// Each with the block that it goes into.
     pub batches: Vec<(u64, Batch)>,
 }
 
 pub struct OpenCall {
-    pub end: End<Line, DecryptCall>,
+    pub end: End<Line, Call>,
     pub cursor: Cursor,
     /// It looks only when the pool says so, so that a lost wake-up leaves it waiting.
     pub has_news: bool,
@@ -50,7 +50,7 @@ impl SimGateway {
             head: start.number,
             connections: Vec::new(),
             callers: BTreeMap::new(),
-            key_nodes: PerLane::new(|_| network.key_nodes.iter().map(|_| None).collect()),
+            operators: PerClass::new(|_| network.operators.iter().map(|_| None).collect()),
             batches: Vec::new(),
         }
     }

@@ -1,10 +1,7 @@
 //! An operator's machines, its conduct, and the disks that a crash can leave it.
 
 use bytes::Bytes;
-use veilpay_protocol::{
-    B256, BlockId, Class, Identity, Network, PerClass,
-    stream::{Results, WantResults},
-};
+use veilpay_protocol::{B256, BlockId, Class, Identity, Network, PerClass, SignedVotes, stream::WantResults};
 use veilpay_scheduler::{
     Capacity, Costs, Engine, LanePolicy, MemoryArchive, Policy, Recording, SubscriptionId, Subscriptions,
 };
@@ -32,13 +29,12 @@ pub enum Conduct {
     Besieges,
 }
 
-/// An operator's end of a key node's stream.
+/// An operator's end of a gateway's stream, or a key node's.
 pub struct VoteStream {
     pub class: Class,
     pub id: SubscriptionId,
-    /// How many messages were ahead of its last reply.
-    pub replied_behind: usize,
-    pub end: End<Results, WantResults>,
+    pub is_key_node: bool,
+    pub end: End<SignedVotes, WantResults>,
 }
 
 #[derive(Clone, Default)]
@@ -79,7 +75,7 @@ impl SimOperator {
             engine,
             recording,
             process: Process::new(network, index, None, Start::Chosen),
-            subscriptions: PerClass::new(|class| Subscriptions::new(network, class)),
+            subscriptions: PerClass::new(|class| Subscriptions::new(class, slots)),
             streams: Vec::new(),
             slots,
             ageing_blocks,
@@ -110,6 +106,7 @@ pub fn boot(
         long_total_lane: LanePolicy { after_blocks: 5, ..Policy::default().long_total_lane },
         best_effort_window_bytes,
         look_ups_per_block: [0, 4, 256][slots as usize % 3],
+        has_two_executors: network.contracts.second.is_some(),
         ..Policy::default()
     };
     (

@@ -4,7 +4,7 @@ use veilpay_protocol::Address;
 use super::options::{RateArgs, SampleArg, TermArgs, YearArg};
 use crate::{
     money_arg::{checksummed, recipient},
-    payroll::{file::FileArgs, party::AtFirm, selection::Selection},
+    payroll::{file::FileArgs, party::AtFirm, selection::Selection, worker_arg::WorkerArg},
 };
 
 /// Commands that make one change and have nothing to show but that it is final.
@@ -32,15 +32,15 @@ pub enum Change {
     /// End a worker's pay and credit. Advances that are still owed are charged to the treasury in full, and any
     /// instalments on them go back to the worker
     Dismiss {
-        /// The worker's address
-        worker: Address,
+        /// The worker's address or staff number
+        worker: WorkerArg,
         #[command(flatten)]
         at: AtFirm,
     },
     /// End a dismissed worker's debt, as it must be before a new hire. If it was handed back, `fund` that too
     CloseDebt {
-        /// The worker's address
-        worker: Address,
+        /// The worker's address or staff number
+        worker: WorkerArg,
         #[command(flatten)]
         at: AtFirm,
     },

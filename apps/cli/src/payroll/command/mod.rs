@@ -105,6 +105,10 @@ pub enum Command {
         period: Option<String>,
         #[command(flatten)]
         off_cycle: OffCycleArg,
+        /// The day on which it is paid, which decides its tax year and its quarter. It is public, and delays nothing
+        /// [default: the file's Pay Date, or none]
+        #[arg(long, value_name = "DATE")]
+        pay_date: Option<Date>,
         /// Your own number for this run. A firm of the first release needs one
         #[arg(long, value_parser = value_parser!(u32).range(1..))]
         run: Option<u32>,
@@ -120,7 +124,7 @@ pub enum Command {
         #[command(flatten)]
         at: AtFirm,
     },
-    /// Open a run's totals, as the employer or an auditor
+    /// Open a payday's totals, as the employer or an auditor. The employer also gets sums, as for --period 2027-Q1
     Totals {
         #[command(flatten)]
         which: Selection,
@@ -138,8 +142,8 @@ pub enum Command {
     },
     /// Open what a dismissed worker owes in advances, and the treasury that it was charged to
     Debt {
-        /// The worker's address
-        worker: Address,
+        /// The worker's address or staff number
+        worker: super::worker_arg::WorkerArg,
         #[command(flatten)]
         at: AtFirm,
     },
@@ -200,6 +204,8 @@ impl Command {
                 | N::Payees { at, .. }
                 | N::UseToken { at, .. }
                 | N::Terms { at, .. }
+                | N::Roster { at, .. }
+                | N::History { at, .. }
                 | N::DismissFile { at, .. }
                 | N::Unignore { at, .. }
                 | N::Name { at, .. }

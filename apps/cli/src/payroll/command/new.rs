@@ -5,10 +5,13 @@ use jiff::civil::Date;
 use veilpay_payroll::{Cents, Micros};
 use veilpay_protocol::Address;
 
-use super::options::{OfficerArgs, PayeeArgs, YearArg};
+use super::options::{OfficerArgs, PayeeArgs, QuotaArg, YearArg};
 use crate::{
     money_arg::{checksummed, micros, payee},
-    payroll::{file::FileArgs, party::AtFirm, review::ReviewArgs, selection::Selection},
+    payroll::{
+        file::FileArgs, history::HistoryArgs, party::AtFirm, review::ReviewArgs, selection::Selection,
+        worker_arg::WorkerArg,
+    },
 };
 
 /// Commands that a firm of the first release does not have.
@@ -21,8 +24,8 @@ pub enum NewCommand {
     },
     /// Take back a payment that is still due, so that the worker can be paid anew
     Reverse {
-        /// The worker's address
-        worker: Address,
+        /// The worker's address or staff number
+        worker: WorkerArg,
         #[command(flatten)]
         which: Selection,
         /// Which of the worker's payments for that period, if it was paid anew after a reversal
@@ -86,12 +89,30 @@ pub enum NewCommand {
         #[command(flatten)]
         at: AtFirm,
     },
-    /// Review a file and change the salaries, limits and names in it. An empty cell changes nothing
+    /// Review a file and change the salaries, limits, names and staff numbers in it. An empty cell changes nothing
     Terms {
         #[command(flatten)]
         file: FileArgs,
         #[command(flatten)]
         review: ReviewArgs,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Bring the staff in line with a file: hire, change terms now or from a date, and dismiss, with one approval
+    Roster {
+        #[command(flatten)]
+        file: FileArgs,
+        /// Take back former staff whom the file lists as working here
+        #[arg(long)]
+        rehire: bool,
+        // Off by default, for the reason that `RosterOptions` gives.
+        /// Dismiss all staff whom the file does not list
+        #[arg(long)]
+        dismiss_absent: bool,
+        #[command(flatten)]
+        review: ReviewArgs,
+        #[command(flatten)]
+        quota: QuotaArg,
         #[command(flatten)]
         at: AtFirm,
     },
@@ -129,7 +150,7 @@ pub enum NewCommand {
     },
     /// List everyone who was ever hired, with names and terms, as CSV
     Staff {
-        /// Only those whose name or address has this text
+        /// Only those whose name, staff number or address has this text
         #[arg(long, value_name = "TEXT")]
         search: Option<String>,
         #[command(flatten)]
@@ -139,6 +160,13 @@ pub enum NewCommand {
     Register {
         #[command(flatten)]
         which: Selection,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// List runs, deposits and withdrawals, each with its journal entry, and the sums of each quarter
+    History {
+        #[command(flatten)]
+        days: HistoryArgs,
         #[command(flatten)]
         at: AtFirm,
     },

@@ -73,8 +73,8 @@ pub struct SampleArg {
 
 #[derive(Args)]
 pub struct TermArgs {
-    /// The worker's address
-    pub worker: Address,
+    /// The worker's address or staff number
+    pub worker: crate::payroll::worker_arg::WorkerArg,
     /// Such as 4200.00
     #[arg(value_name = "DOLLARS")]
     pub amount: Cents,

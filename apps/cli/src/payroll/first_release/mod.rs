@@ -15,6 +15,7 @@ use veilpay_payroll::{
     sheet::Layout,
 };
 use veilpay_payroll_client::OldFirm;
+use veilpay_payroll_rules::Staff;
 use veilpay_protocol::{Address, Identity};
 
 use super::{
@@ -45,7 +46,7 @@ pub async fn run(command: &Command, at: &AtFirm, output: Output) -> Result<()> {
             let treasury = employer()?.treasury().await?;
             output.figures(&Treasury { treasury, set_aside: None, withdrawing: None })
         }
-        Command::Pay { file, run, period, off_cycle, hold: false, review, quota, .. }
+        Command::Pay { file, run, period, off_cycle, pay_date: None, hold: false, review, quota, .. }
             if off_cycle.off_cycle.is_none() && !quota.check_quota =>
         {
             let (employer, run) = (employer()?, run.ok_or_else(needs_move)?);
@@ -71,7 +72,7 @@ pub async fn run(command: &Command, at: &AtFirm, output: Output) -> Result<()> {
         }
         Command::Debt { worker, .. } => {
             output.progress("Asking the key nodes, who answer once the request is final");
-            output.figures(&employer()?.debt(*worker).await?)
+            output.figures(&employer()?.debt(worker.address()?).await?)
         }
         Command::Change(change) => output.result(&Done::new(apply(&employer()?, change, at, output).await?)),
         _ => Err(needs_move()),
@@ -96,7 +97,8 @@ async fn apply(employer: &Employer, change: &Change, at: &AtFirm, output: Output
                  `--off-cycle` pays them."
             )
         }
-        Change::Dismiss { worker, .. } => {
+        Change::Dismiss { ref worker, .. } => {
+            let worker = worker.address()?;
             moving::dismiss(at, employer, worker, output).await?;
             match employer.is_owed_by(worker).await.map_err(Error::after_change)? {
                 true => format!(
@@ -106,7 +108,8 @@ async fn apply(employer: &Employer, change: &Change, at: &AtFirm, output: Output
                 false => format!("Dismissed {worker}."),
             }
         }
-        Change::CloseDebt { worker, .. } => {
+        Change::CloseDebt { ref worker, .. } => {
+            let worker = worker.address()?;
             employer.close_debt(worker).await?;
             format!("{worker} no longer owes anything.")
         }
@@ -120,7 +123,9 @@ async fn apply(employer: &Employer, change: &Change, at: &AtFirm, output: Output
             format!("{auditor} may read the totals of run {run}.")
         }
         Change::GrantTax { authority, ref file, ref year, .. } => {
-            let (workers, year) = (file.read(Layout::workers)?, year.at(employer.firm()).await?);
+            let sheet = file.read(Layout::listed)?.identified(&Staff::new([])).map_err(Error::from)?;
+            let (workers, year) =
+                (Vec::from_iter(sheet.rows.iter().map(|row| row.worker)), year.at(employer.firm()).await?);
             employer.grant_tax_authority(authority, year, &workers).await?;
             format!("{authority} may read the taxes of {} workers for {year}.", workers.len())
         }

@@ -73,15 +73,17 @@ async fn a_change_that_is_held_up_does_not_outlive_its_opposite() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_pay_that_loses_the_ledger_after_any_transaction_never_says_that_nothing_happened() {
-    let office = Office::from(Desk::staffed().await.0);
-    let steps = [
-        Contract::executeCall::SELECTOR,
-        Contract::requestFundingCall::SELECTOR,
-        Contract::finalizeFundingCall::SELECTOR,
-    ];
-    for (month, (last, failing)) in
-        (1..).zip(steps.map(|it| (it, "")).into_iter().chain([(steps[0], "eth_call")]))
-    {
+    let (desk, [ann, _]) = Desk::staffed().await;
+    desk.write("part.csv", format!("address,bonus\n{ann},100\n"));
+    let (office, execute) = (Office::from(desk), Contract::executeCall::SELECTOR);
+    // A funding is asked for by itself only if a payment is due already, so the part is not repeated.
+    for (month, file, last, failing) in [
+        (1, "pay", execute, ""),
+        (2, "part", execute, ""),
+        (2, "pay", Contract::requestFundingCall::SELECTOR, ""),
+        (3, "pay", Contract::finalizeFundingCall::SELECTOR, ""),
+        (4, "pay", execute, "eth_call"),
+    ] {
         let has_sent = Arc::new(AtomicBool::new(false));
         route(&office, "failing.toml", move |method, params| {
             let is_last =
@@ -92,8 +94,11 @@ async fn a_pay_that_loses_the_ledger_after_any_transaction_never_says_that_nothi
             }
         })
         .await;
-        let pay = format!("payroll pay pay.csv --period 2027-{month}");
+        let pay = format!("payroll pay {file}.csv --period 2027-{month}");
         run_on(&office, "failing.toml", "boss", &format!("{pay} --timeout 10")).await.failed(8, "same");
+        if file == "part" {
+            continue;
+        }
         assert_shows(&office.run("boss", &pay).await.json(), &[("/now", "0"), ("/before", "2")]);
         assert_eq!(office.run("ann", "payslip").await.json()["is_due"], false);
     }
@@ -158,7 +163,8 @@ async fn no_name_note_or_amount_is_in_the_clear_and_a_proxy_of_other_code_is_no_
     let releases =
         veilpay_chain::deploy(forger, [table, entries.abi_encode_params()].concat()).await.unwrap();
     let (executor, decryption, app_registry) = (at.executor, at.decryption, at.app_registry);
-    let network = Network { chain_id: 0, executor, decryption, app_registry, releases };
+    let network =
+        Network { chain_id: 0, executor, second_executor: None, decryption, app_registry, releases };
     let founding = Founding {
         rates: Default::default(),
         year: 2027,

@@ -40,7 +40,8 @@ async fn each_payment_counts_in_one_run_and_a_quarter_is_not_called_empty() {
         assert_shows(&totals, &[("/amounts/gross", gross), ("/is_outdated", "false")]);
         assert_eq!(desk.boss(&format!("register {which}")).await.json().as_array().unwrap().len(), lines);
     }
-    desk.boss("totals --period 2027-Q1").await.failed(3, "--period 2027-01-01..2027-01-31");
+    assert_shows(&desk.boss("totals --period 2027-Q1").await.json(), &[("/amounts/gross", "2800.00")]);
+    desk.boss("register --period 2027-Q1").await.failed(3, "--period 2027-01-01..2027-01-31");
 
     let anew = desk.party("anew");
     desk.boss(&format!("dismiss {bob}")).await.succeeded();
@@ -53,7 +54,7 @@ async fn each_payment_counts_in_one_run_and_a_quarter_is_not_called_empty() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_reference_in_another_spelling_is_neither_called_done_nor_paid() {
-    let (desk, [ann, _]) = Desk::quick_and_staffed().await;
+    let (desk, [ann, bob]) = Desk::quick_and_staffed().await;
     desk.write("it.csv", format!("address,bonus\n{ann},75"));
     let pay = async |reference: &str| {
         desk.boss(&format!("pay it.csv --period 2027-01 --off-cycle {reference}")).await
@@ -71,10 +72,17 @@ async fn a_reference_in_another_spelling_is_neither_called_done_nor_paid() {
         dates: "2027-01".parse().unwrap(),
         off_cycle: "Old-1".parse().ok(),
     };
-    let payday =
-        veilpay_payroll_client::Payday { period, label: 0, is_held: false, rows: rows.unwrap().rows };
+    let payday = veilpay_payroll_client::Payday {
+        period,
+        pay_date: None,
+        label: 0,
+        is_held: false,
+        rows: rows.unwrap().rows,
+    };
     desk.client().await.pay(payday, |_| ()).await.unwrap();
     for spelling in ["Old-1", "OLD-01"] {
-        assert_eq!(pay(spelling).await.json()["before"], 1);
+        pay(&format!("{spelling} --yes")).await.failed(3, "An earlier release used this reference");
     }
+    desk.write("it.csv", format!("address,bonus\n{bob},75"));
+    assert_eq!(pay("Old-1").await.json()["now"], 1);
 }

@@ -92,7 +92,7 @@ async fn a_figure_of_several_reads_is_true_of_one_moment() {
 
     let dismiss = format!("payroll dismiss {}", office.party("ann"));
     let staff =
-        overtaken::<Contract::workerOfCall>(&office, "boss", "payroll staff", office.run("boss", &dismiss))
+        overtaken::<Contract::workersOfCall>(&office, "boss", "payroll staff", office.run("boss", &dismiss))
             .await;
     assert_shows(&staff.json(), &[("/0/status", "dismissed"), ("/0/salary", "null")]);
 }

@@ -100,7 +100,7 @@ async fn a_command_that_another_clerk_overtakes_says_what_is_true() {
         boss("release").await
     };
     let pay = "payroll pay pay.csv --period";
-    overtaken::<Contract::requestFundingCall>(&office, "boss", &format!("{pay} 2027-01"), correct)
+    overtaken::<Contract::finalizeFundingCall>(&office, "boss", &format!("{pay} 2027-01"), correct)
         .await
         .failed(4, "had its payment reversed");
 
@@ -129,7 +129,7 @@ async fn a_file_with_nothing_left_to_send_is_still_held_against_what_was_paid() 
         let rows =
             Layout::default().payments(format!("address,bonus\n{ann},{bonus}\n").as_bytes()).unwrap().rows;
         let period = PayPeriod { dates: "2027-01".parse().unwrap(), off_cycle: None };
-        Job::Pay(Payday { period, label: 0, is_held: false, rows })
+        Job::Pay(Payday { period, pay_date: None, label: 0, is_held: false, rows })
     };
     // As if the other file had landed between this one's check and its steps.
     let client = desk.client().await;

@@ -16,7 +16,8 @@ use veilpay_client::Client;
 use veilpay_node::{identity_file, network_file};
 use veilpay_payroll::{Cents, Keys, Native};
 use veilpay_payroll_client::{
-    Error, Firm, Host, HostError, Message, Network, Opened, Opening, Plaintext, TxLog, Worker, abi::Contract,
+    Error, Firm, Host, HostError, Message, Network, Opened, Opening, Plaintext, Plaintexts, TxLog, Worker,
+    abi::Contract,
 };
 
 use super::Desk;
@@ -72,6 +73,7 @@ impl Host for Unlucky {
         receipt(transaction: B256) -> Vec<Log>;
         sign(signer: Address, message: &Message) -> Bytes;
         encrypt(app: Address, values: Vec<Plaintext>) -> Vec<Bytes>;
+        encrypt_batch(app: Address, values: Plaintexts) -> Bytes;
         open(reader: Address, handles: &[B256], how: Opening) -> Vec<Opened>;
     }
 

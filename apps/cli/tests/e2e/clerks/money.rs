@@ -76,7 +76,9 @@ async fn a_worker_is_paid_sends_a_part_and_withdraws_the_rest_and_every_dollar_h
         for when in ["now", "before"] {
             assert_eq!(desk.boss("withdraw 790 --reference rest").await.json()["when"], when);
         }
-        desk.boss(&format!("withdraw 790 --to {bob} --reference rest")).await.failed(4, "reference was used");
+        desk.boss(&format!("withdraw 790 --to {bob} --reference rest"))
+            .await
+            .failed(4, "A withdrawal to another address needs a new one");
     };
     tokio::join!(worker, employer);
     let held = join_all(["ann", "bob", "irs", "court", "boss"].map(|party| desk.tokens(party))).await;
@@ -97,7 +99,7 @@ async fn a_worker_is_paid_sends_a_part_and_withdraws_the_rest_and_every_dollar_h
     let published =
         client.decrypt(&stranger, &Vec::from_iter(checks.into_iter().map(Handle))).unfolded().await.unwrap();
     let limbs = published.values.into_iter().flat_map(|it| it.limbs.unwrap());
-    assert_eq!(Vec::from_iter(limbs), [0; 8 * (2 + 8 + 1)]);
+    assert_eq!(Vec::from_iter(limbs), [0; 2 + 8 + 1], "a check is folded into one limb");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -53,6 +53,7 @@ async fn no_change_of_a_proposal_makes_it_do_other_than_it_shows() {
         let period = PayPeriod { dates: "2027-01".parse().unwrap(), off_cycle: None };
         Job::Pay(Payday {
             period,
+            pay_date: None,
             label: 0,
             is_held: true,
             rows: layout.payments(file.as_bytes()).unwrap().rows,

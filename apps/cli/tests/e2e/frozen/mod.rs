@@ -4,6 +4,7 @@ mod anvil;
 mod earlier_upgrades;
 mod lost_references;
 mod releasing;
+mod second_executor;
 mod second_release;
 mod stores;
 mod third_release;
@@ -15,7 +16,7 @@ use alloy_sol_types::sol;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Map, Value};
-use veilpay_chain::{Sender, Tag, Tx, Watcher};
+use veilpay_chain::{Rpc, SendError, Sender, Tag, Tx, Watcher};
 use veilpay_client::Client;
 use veilpay_localnet::{NodeId, Options, Plan, Registrar, Role};
 use veilpay_node::{identity_file, network_file};
@@ -24,7 +25,7 @@ use veilpay_protocol::{Address, Contracts, Handle, Identity};
 
 use crate::{
     support::{
-        command::{BINARY, command, veilpay},
+        command::{BINARY, Ran, command, veilpay},
         network::{PATIENCE, checkout},
     },
     tally::Tally,
@@ -115,6 +116,26 @@ impl<E: DeserializeOwned> Thawed<E> {
         figures.iter().for_each(|(name, figure)| assert_eq!(shown[name], *figure, "{name} of {command}"));
     }
 
+    /// Has the registry of these contracts make a firm, and `payroll show` look at it.
+    async fn show_new_firm(&self, rpc: &Rpc, contracts: Contracts) -> Result<Ran, SendError> {
+        let watcher = Watcher::start(rpc.clone()).await.unwrap();
+        let ed = Sender::new(&watcher, Arc::new(self.key("ed")));
+        let founding = Founding {
+            rates: Default::default(),
+            year: 2027,
+            reader: ed.address(),
+            predecessor: None,
+            backing: None,
+            reference: String::new(),
+        };
+        let Contracts { executor, decryption, app_registry, releases, .. } = contracts;
+        let network =
+            Network { chain_id: 0, executor, second_executor: None, decryption, app_registry, releases };
+        let (firm, creation) = founding.creation(&network, ed.address());
+        ed.send(Tx::raw(app_registry, creation)).await?.finalized().await?;
+        Ok(veilpay(self.dir(), &format!("payroll show --payroll {firm} --key ed.key --json")).await)
+    }
+
     async fn compare(&self, reads: &[Read]) {
         assert!(!reads.is_empty());
         stream::iter(reads).for_each_concurrent(READS_AT_ONCE, |read| self.run(read)).await;
@@ -170,28 +191,10 @@ impl Thawed {
 
     /// A firm from the founding registry would believe the founding key nodes for ever.
     async fn assert_only_the_new_registry_makes_new_firms(&self, client: &Client) {
-        let watcher = Watcher::start(client.rpc().clone()).await.unwrap();
-        let ed = Sender::new(&watcher, Arc::new(self.key("ed")));
-        let founding = Founding {
-            rates: Default::default(),
-            year: 2027,
-            reader: ed.address(),
-            predecessor: None,
-            backing: None,
-            reference: String::new(),
-        };
-        let show_firm_of = async |Contracts { executor, decryption, app_registry, .. }| {
-            let releases = client.network().contracts.releases;
-            let network = Network { chain_id: 0, executor, decryption, app_registry, releases };
-            let (firm, creation) = founding.creation(&network, ed.address());
-            ed.send(Tx::raw(app_registry, creation)).await.unwrap().finalized().await.unwrap();
-            veilpay(self.dir(), &format!("payroll show --payroll {firm} --key ed.key --json")).await
-        };
-        let present = client.network().contracts;
-        let (old, new) =
-            tokio::join!(show_firm_of(present.for_founding_apps().unwrap()), show_firm_of(present));
-        old.failed(3, "not a genuine payroll");
-        assert_eq!(new.json()["year"], 2027);
+        let (present, rpc) = (client.network().contracts, client.rpc());
+        let refused = self.show_new_firm(rpc, present.for_founding_apps().unwrap()).await;
+        assert!(matches!(refused, Err(SendError::Reverted(_))), "{refused:?}");
+        assert_eq!(self.show_new_firm(rpc, present).await.unwrap().json()["year"], 2027);
     }
 
     async fn use_the_apps(&self, client: &Client) {

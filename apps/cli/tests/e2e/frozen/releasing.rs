@@ -4,6 +4,7 @@ use std::{fs, sync::Arc, time::Duration};
 
 use alloy_sol_types::SolCall;
 use futures::future::join_all;
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use veilpay_chain::{Rpc, RpcError, Sender, Tag};
 use veilpay_localnet::{Ledger, Localnet, NodeId, Options, Plan, Registrar, Role, changes};
@@ -19,7 +20,7 @@ use crate::support::{
     network::eventually,
 };
 
-fn plan(thawed: &Thawed<Expected>, ledger_nodes: usize) -> Plan {
+pub fn plan<E: DeserializeOwned>(thawed: &Thawed<E>, ledger_nodes: usize) -> Plan {
     let folder = thawed.dir().join(".veilpay");
     let options = Options {
         binary: BINARY.into(),

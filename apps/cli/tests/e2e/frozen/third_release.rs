@@ -9,14 +9,18 @@ use super::{Read, Thawed, stores};
 
 #[derive(Deserialize)]
 pub struct Expected {
-    reads: Vec<Read>,
+    pub(super) reads: Vec<Read>,
     /// For each firm's employer, commands to run in order.
-    sequels: BTreeMap<String, Vec<Read>>,
+    pub(super) sequels: BTreeMap<String, Vec<Read>>,
 }
 
 impl Thawed<Expected> {
     async fn assert_opens_whole(&self, client: &Client) {
         assert_eq!(stores::operators_that_worked(client).await, [0usize; 0]);
+        self.assert_figures_and_sequels().await;
+    }
+
+    pub(super) async fn assert_figures_and_sequels(&self) {
         self.compare(&self.expected.reads).await;
         assert_eq!(self.expected.sequels.len(), 11);
         let play = async |sequel: &Vec<Read>| {

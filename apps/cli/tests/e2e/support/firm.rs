@@ -85,7 +85,7 @@ impl TestFirm {
 
         let newcomer = |(line, (key, (salary, _))): (_, (&Arc<Identity>, _))| {
             let terms = Terms { salary: Cents(salary), limit: Some(LIMIT) };
-            Row { line, worker: key.address(), value: Newcomer { name: String::new(), terms } }
+            Row { line, worker: key.address(), value: Newcomer { terms, ..Newcomer::default() } }
         };
         let rows = (2..).zip(workers.iter().zip(PAY_CENTS)).map(newcomer).collect();
         let deposit = Job::Deposit { cents: DEPOSIT, reference: String::new(), is_whole: false };
@@ -115,7 +115,10 @@ impl TestFirm {
     pub async fn pay_and_check(&mut self, run: u32) {
         let period = PayPeriod { dates: format!("2030-{run:02}").parse().unwrap(), off_cycle: None };
         let rows = self.rows(|person| Pay { amounts: Amounts::Bonus(person.bonus), note: String::new() });
-        self.employer.pay(Payday { period, label: 0, is_held: false, rows }, |_| ()).await.unwrap();
+        self.employer
+            .pay(Payday { period, pay_date: None, label: 0, is_held: false, rows }, |_| ())
+            .await
+            .unwrap();
         self.employer.fund().await.unwrap();
         let payslips = join_all(self.people.iter().map(Person::payslip));
         let (payslips, totals) = tokio::join!(payslips, self.employer.totals(run));

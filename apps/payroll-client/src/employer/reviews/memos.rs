@@ -1,13 +1,15 @@
 //! What a firm remembers for all its clerks (`Memos.sol`): the columns that it ignores, and how it spells references.
 
+use std::collections::BTreeSet;
+
 use alloy_primitives::{B256, keccak256};
 use veilpay_payroll_rules::{
-    Finding, PeriodName,
+    Finding, Line, PeriodName,
     sheet::{IgnoredBy, Sheet, column_keys},
 };
 
 use crate::{
-    Employer, Error, Host, PayPeriod,
+    Employer, Error, Host, PayPeriod, Payday,
     abi::{Contract, Memos::Memo},
     firm::in_parallel,
 };
@@ -29,12 +31,29 @@ impl<H: Host> Employer<H> {
     /// Refuses a reference that the ledger takes for one which the firm has used, although it is spelled otherwise. It
     /// may be a new claim, which would not be paid, or a repeat, which must not be.
     ///
-    /// Earlier releases kept no spelling, so any spelling repeats one of their references.
-    pub async fn other_spelling(&self, reference: &str) -> Result<Option<Finding>, Error> {
+    /// Earlier releases kept no spelling, so nothing tells that for the workers whom they paid under a reference.
+    pub async fn other_spelling(&self, reference: &str, payday: &Payday) -> Result<Option<Finding>, Error> {
+        if payday.period.off_cycle.is_none() {
+            return Ok(None);
+        }
+        // In this order, since another clerk keeps the spelling before it pays.
+        let paid = BTreeSet::from_iter(self.paid_before(payday).await?);
+        if let Some(used) = self.kept_spelling(reference).await? {
+            return Ok((used != reference).then_some(Finding::OtherSpelling { used }));
+        }
+        let lines =
+            Vec::from_iter(payday.rows.iter().filter(|row| paid.contains(&row.worker)).map(|row| Line {
+                line: row.line,
+                worker: row.worker,
+                remark: "was paid under it".into(),
+            }));
+        Ok((!lines.is_empty()).then_some(Finding::UnknownSpelling { lines }))
+    }
+
+    async fn kept_spelling(&self, reference: &str) -> Result<Option<String>, Error> {
         let Some((_, own)) = spelling(reference) else { return Ok(None) };
         let kept = self.memos(&[own.key]).await?[0];
-        let used = String::from_utf8_lossy(kept.as_slice()).trim_end_matches('\0').into();
-        Ok((!kept.is_zero() && kept != own.value).then_some(Finding::OtherSpelling { used }))
+        Ok((!kept.is_zero()).then(|| String::from_utf8_lossy(kept.as_slice()).trim_end_matches('\0').into()))
     }
 
     /// Keeps what a clerk has settled for a file that is about to be sent: the [keys](Sheet::ignored_keys) of the
@@ -50,9 +69,9 @@ impl<H: Host> Employer<H> {
         }
         self.keep(&memos).await?;
         // Another clerk may have come first.
-        match self.other_spelling(reference.unwrap_or_default()).await? {
-            Some(_) => Err(Error::KeepsChanging),
-            None => Ok(()),
+        match self.kept_spelling(reference.unwrap_or_default()).await? {
+            Some(used) if Some(used.as_str()) != reference => Err(Error::KeepsChanging),
+            _ => Ok(()),
         }
     }
 

@@ -10,11 +10,10 @@ use jiff::civil::Date;
 
 use crate::{
     Error, Firm, Host, PayPeriod, PaymentId, Posting,
-    abi::{Contract, Run, Views::Summary, Worker},
-    firm::decode,
+    abi::{Contract, Run, Views::Summary},
+    firm::{CALLS_PER_QUERY, decode},
+    history::{Latest, POSTINGS_PER_CALL},
 };
-
-const RUNS_PER_QUERY: usize = 64;
 
 #[derive(Clone, Copy)]
 pub(super) struct Payment {
@@ -33,27 +32,23 @@ impl Payment {
 /// A worker's payments of one tax year, first to last.
 pub(super) struct Order {
     payments: Vec<Payment>,
-    /// The block of the worker's latest posting, when these were read.
-    pub as_of: u64,
+    /// From the same block.
+    pub latest: Latest,
 }
 
 impl Order {
     pub async fn read<H: Host>(firm: &Firm<H>, account: Address, year: u16) -> Result<Self, Error> {
-        let calls = [
-            Contract::workerOfCall { account }.abi_encode(),
-            Contract::entriesOfCall { account, year }.abi_encode(),
-        ];
-        let outputs = firm.host.view(firm.address(), calls.map(Into::into).to_vec()).await?;
-        let as_of = decode::<Contract::workerOfCall>(&outputs[0])?.worker.paidAt.to();
-        let year = decode::<Contract::entriesOfCall>(&outputs[1])?;
-        let runs = runs_of(firm, Vec::from_iter(year.entries.iter().map(|it| it.run))).await?;
+        let entries = Contract::entriesOfCall { account, year }.abi_encode().into();
+        let (latest, outputs) = firm.latest(account, POSTINGS_PER_CALL, &[entries]).await?;
+        let year = decode::<Contract::entriesOfCall>(&outputs[0])?;
+        let runs = runs_of(firm, &latest, Vec::from_iter(year.entries.iter().map(|it| it.run.to()))).await?;
         let payments = (0..).zip(&year.entries).zip(runs).zip(year.areReversed);
         let payments = payments.map(|(((index, entry), run), is_reversed)| Payment {
             id: PaymentId { run: entry.run.to(), index },
             day: run.offCycle.is_zero().then(|| PayPeriod::of(&run).dates.first),
             stands: !is_reversed,
         });
-        Ok(Self { payments: sorted(payments), as_of })
+        Ok(Self { payments: sorted(payments), latest })
     }
 
     pub fn last(&self) -> Option<PaymentId> {
@@ -80,21 +75,32 @@ impl Order {
 
 /// Whether a payment counts after all others, by what its payslip reads anyway. That spares a payday's millions of
 /// readers the [`Order`]. It was made last, in the firm's latest run, and no later day was ever paid for.
-pub(super) fn is_plainly_last(posting: &Posting, worker: &Worker, run: &Run, firm: &Summary) -> bool {
-    let is_made_last = posting.as_of == worker.paidAt.to::<u64>()
+pub(super) fn is_plainly_last(
+    posting: &Posting,
+    Latest { worker, as_of, .. }: &Latest,
+    run: &Run,
+    firm: &Summary,
+) -> bool {
+    let is_made_last = posting.as_of == *as_of
         && (run.year, u32::from(posting.index) + 1) == (worker.year, worker.entries.into());
     let has_latest_days = !run.offCycle.is_zero() || u32::from(run.last) + 1 == u32::from(worker.paidUntil);
     is_made_last && has_latest_days && posting.run == firm.runs.to::<u32>() && !posting.is_taken_back()
 }
 
-/// Its future is `Send`, which that of `view_each` is not.
-pub(super) async fn runs_of<H: Host>(firm: &Firm<H>, numbers: Vec<U24>) -> Result<Vec<Run>, Error> {
-    let calls = Vec::from_iter(numbers.into_iter().map(|number| Contract::runOfCall { number }));
-    let mut runs = Vec::new();
-    for some in calls.chunks(RUNS_PER_QUERY) {
-        runs.extend(firm.view_at(firm.address(), some).await?);
+/// Asks only for those that `latest` lacks. Its future is `Send`, which that of `view_each` is not.
+pub(super) async fn runs_of<H: Host>(
+    firm: &Firm<H>,
+    latest: &Latest,
+    numbers: Vec<u32>,
+) -> Result<Vec<Run>, Error> {
+    let lacking = numbers.iter().filter(|&&it| latest.run(it).is_none());
+    let calls = Vec::from_iter(lacking.map(|&it| Contract::runOfCall { number: U24::from(it) }));
+    let mut asked = Vec::new();
+    for some in calls.chunks(CALLS_PER_QUERY) {
+        asked.extend(firm.view_at(firm.address(), some).await?);
     }
-    Ok(runs)
+    let mut asked = asked.into_iter();
+    Ok(numbers.into_iter().filter_map(|it| latest.run(it).cloned().or_else(|| asked.next())).collect())
 }
 
 /// Each goes before the first that stands and is after it, but never before ordinary pay for earlier days.

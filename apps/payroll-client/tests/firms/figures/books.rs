@@ -1,5 +1,6 @@
 //! A firm's books in plain integers. They share no arithmetic with the client or the contracts.
 
+use jiff::civil::Date;
 use veilpay_payroll_client::{Amounts, Lines, PayPeriod, abi::Rates};
 use veilpay_payroll_rules::Cents;
 
@@ -18,6 +19,7 @@ pub struct Payment {
     pub worker: usize,
     pub year: u16,
     pub period: PayPeriod,
+    pub pay_date: Option<Date>,
     /// Zero for one from before a move.
     pub run: u32,
     pub figures: Figures,
@@ -30,6 +32,7 @@ pub struct Payment {
 pub struct Person {
     /// The name of each key that it has had.
     pub keys: Vec<String>,
+    pub number: String,
     pub salary: Cents,
     pub is_employed: bool,
     pub owed: i128,

@@ -1,6 +1,10 @@
 //! Opening every figure of a story.
 
-use veilpay_payroll_client::{Error, abi::Contract::ContractErrors::UnknownFunction};
+use std::collections::BTreeMap;
+
+use jiff::civil::date;
+use veilpay_payroll_client::{Error, JournalLine, abi::Contract::ContractErrors::UnknownFunction};
+use veilpay_payroll_rules::Period;
 
 use super::{
     ANN, Story,
@@ -31,6 +35,7 @@ impl Story {
         self.check_years(desk).await;
         self.check_runs(desk, is_released).await;
         self.check_copies(desk).await;
+        self.check_history(desk).await;
     }
 
     async fn check_payslips(&self, desk: &Desk, index: usize) {
@@ -53,6 +58,7 @@ impl Story {
             year.retain(|it| it.run == 0 || so_far.iter().any(|earlier| earlier.note == it.note));
             let slip = worker.payslip(posting).await.unwrap();
             assert!(slip.is_due == payment.is_due || payment.is_reversed);
+            assert_eq!(slip.pay_date, payment.pay_date);
             let note = if posting.is_reversal { "A mistake" } else { &payment.note };
             assert_eq!(
                 (slip.period, slip.year, slip.is_reversal, slip.note.as_str()),
@@ -90,6 +96,7 @@ impl Story {
                 assert_eq!(statement.is_none(), payments.is_empty());
                 let Some(statement) = statement else { continue };
                 assert_eq!((shown(statement.lines), statement.lacks), (for_others(sum(&payments)), None));
+                assert_eq!(statement.number, self.staff[worker].number);
                 let own = self.worker(desk, worker).await.whole_year(year).await.unwrap();
                 assert_eq!(
                     (shown(own.lines), own.lacks_pay_before_move),
@@ -114,6 +121,7 @@ impl Story {
                 (totals.period, totals.is_due && standing != 0, totals.is_outdated),
                 (period, any_due(&payments), false)
             );
+            assert_eq!(totals.pay_date, payments[0].pay_date);
             let last = self.bookings.iter().rposition(|it| it.0 == run).unwrap();
             let is_corrected = self.bookings[last..].iter().any(|it| it.0 < run);
             assert_eq!(
@@ -148,6 +156,33 @@ impl Story {
                 }
             }
         }
+    }
+
+    async fn check_history(&self, desk: &Desk) {
+        let days = Period { first: date(2027, 1, 1), last: date(2099, 1, 1) };
+        let history = desk.employer().await.history(days).await.unwrap();
+        let mut quarters = BTreeMap::<_, Vec<_>>::new();
+        for it in self.payments.iter().filter(|it| it.run != 0 && !it.is_reversed) {
+            let day = it.pay_date.unwrap_or(it.period.dates.last);
+            quarters.entry(format!("{}-Q{}", day.year(), (day.month() + 2) / 3)).or_default().push(it);
+        }
+        let found = history.quarters.iter().filter(|(_, it)| it.runs != 0);
+        assert_eq!(
+            Vec::from_iter(found.map(|(name, it)| (name, it.payments as usize, shown(it.amounts)))),
+            Vec::from_iter(quarters.iter().map(|(name, all)| (
+                name,
+                all.len(),
+                for_others(sum(all.iter().copied()))
+            )))
+        );
+        let net = |line: &JournalLine| line.debit.0 - line.credit.0;
+        assert!(history.entries.iter().all(|it| it.journal.iter().map(net).sum::<i128>() == 0));
+        let lines = history.entries.iter().flat_map(|it| &it.journal);
+        let treasury: i128 = lines.filter(|it| it.account.starts_with("Treasury")).map(net).sum();
+        // The opening deposit may be an earlier release's.
+        let lacks_opening = history.notes.iter().any(|it| it.contains("an earlier release"));
+        assert_eq!(treasury + if lacks_opening { 1_000_000_000_000 } else { 0 }, self.treasury());
+        assert_eq!(history.notes.iter().any(|it| it.contains("are due")), any_due(&self.payments));
     }
 
     /// What the firm paid before it moved is granted by the old contract.

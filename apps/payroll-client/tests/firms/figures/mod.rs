@@ -45,6 +45,7 @@ impl Story {
     async fn begin(seed: u64, setup: Setup) -> Self {
         let person = |(name, salary): (&str, _)| Person {
             keys: vec![name.into()],
+            number: String::new(),
             salary: dollars(salary),
             is_employed: name != "cy",
             owed: 0,
@@ -55,6 +56,7 @@ impl Story {
             worker,
             year: 2027,
             period: month(2027, 1),
+            pay_date: None,
             run: 0,
             figures: figures(Amounts::Bonus(Cents(0)), staff[worker].salary, &RATES, 0),
             note: String::new(),
@@ -119,7 +121,10 @@ impl Story {
             16..19 => self.grant().await,
             19 => {
                 self.staff[worker].salary = Cents(self.dice.gen_range(300_000..900_000));
-                let terms = NewTerms { salary: Some(self.staff[worker].salary), ..NewTerms::default() };
+                let number = is_released.then(|| format!("E{worker}-{}", self.payments.len()));
+                self.staff[worker].number = number.clone().unwrap_or_default();
+                let terms =
+                    NewTerms { salary: Some(self.staff[worker].salary), number, ..NewTerms::default() };
                 self.desk.must(Job::SetTerms(rows([(self.account(worker), terms)]))).await
             }
             20 | 21 => self.hire_or_dismiss().await,
@@ -145,6 +150,9 @@ impl Story {
             (PayPeriod { off_cycle, ..month(self.year, self.month) }, self.dice.gen_bool(0.4));
         let (first, mut file) = (self.payments.len(), Vec::new());
         let is_released = self.desk.world.runs() == Code::Present;
+        // Some fall into the quarter after their period's.
+        let day = period.dates.last + jiff::Span::new().days(first as i64 % 9);
+        let pay_date = (is_released && first % 3 != 0).then(|| day.min(period.dates.last.last_of_year()));
         for worker in self.employed() {
             if self.has_pay(worker, period) || self.dice.gen_bool(0.2) {
                 continue;
@@ -181,6 +189,7 @@ impl Story {
                 worker,
                 year,
                 period,
+                pay_date,
                 run: 0,
                 figures,
                 note,
@@ -191,7 +200,7 @@ impl Story {
         if file.is_empty() {
             return;
         }
-        let job = Job::Pay(Payday { period, label: 0, is_held: is_released, rows: rows(file) });
+        let job = Job::Pay(Payday { period, pay_date, label: 0, is_held: is_released, rows: rows(file) });
         match is_released {
             true => self.desk.must(job).await,
             false => _ = self.desk.submit(&self.desk.party(self.desk.boss), &job).await.unwrap(),
@@ -301,7 +310,7 @@ async fn play(seed: u64) {
     // Nor does it pay there once the officers have changed.
     let mut is_released = code == Code::Present || has_approver || has_wallets;
     if is_released {
-        story.desk.world.release(Code::Present);
+        story.desk.world.upgrade();
         if has_wallets {
             story.desk.employer().await.name_reader(story.desk.party("boss").reader()).await.unwrap();
         }
@@ -309,7 +318,7 @@ async fn play(seed: u64) {
     for step in 1..=STEPS {
         story.step(is_released).await;
         if step == STEPS / 3 {
-            story.desk.world.release(Code::Present);
+            story.desk.world.upgrade();
             is_released = true;
         }
         if step % 6 == 0 {

@@ -1,6 +1,6 @@
 //! A ledger on which each transaction is a block, and final at once.
 
-use std::rc::Rc;
+use std::{collections::BTreeMap, rc::Rc, sync::Arc};
 
 use alloy_primitives::{Address, B256, Bytes, Log, TxKind, U256, hex, keccak256};
 use alloy_sol_types::{SolCall, SolValue, sol};
@@ -11,8 +11,11 @@ use revm::{
     state::{AccountInfo, Bytecode, EvmState},
 };
 use veilpay_protocol::{
-    Committee, Event, Handle, Identity, KeyNodeInfo, Network, OperatorInfo, Platform, Signature, Verifier,
-    abi::Create2Factory, code_name, plaintext_hash,
+    Committee, Event, Handle, Identity, KeyNodeInfo, Network, OperatorInfo, Platform, Released, Signature,
+    Verifier,
+    abi::Create2Factory,
+    code_name, plaintext_hash,
+    table::{TableGrants, TableId},
 };
 
 use super::plain::Values;
@@ -24,7 +27,10 @@ const DEPLOYER: Address = Address::repeat_byte(0xde);
 const MEMBERS: usize = 4;
 const THRESHOLD: usize = 3;
 
-sol!(function release(bytes32 name, address code););
+sol! {
+    function release(bytes32 name, address code);
+    function follow(address committees, bytes setup);
+}
 
 /// What firms and tokens run.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -43,6 +49,8 @@ pub struct Chain {
     pub values: Values,
     /// By the block's number.
     pub logs: Vec<Rc<[Log]>>,
+    /// Each with its block.
+    tables: BTreeMap<TableId, (usize, Arc<TableGrants>)>,
     pub runs: Code,
     /// So long passes after each transaction, before its sender goes on.
     pub finality_s: u64,
@@ -65,7 +73,8 @@ fn key_nodes() -> impl Iterator<Item = Identity> {
 }
 
 impl Chain {
-    pub fn found() -> Self {
+    /// As the release with that code made it.
+    pub fn found(code: Code) -> Self {
         let operator =
             |it| OperatorInfo { address: key(&format!("operator {it}")).address(), url: String::new() };
         let key_node = |it: Identity| KeyNodeInfo {
@@ -79,9 +88,10 @@ impl Chain {
             key_nodes: Committee::new(THRESHOLD, key_nodes().map(key_node).collect()),
             ..Network::default()
         };
-        let mut chain = Self { network, logs: vec![Rc::default()], ..Self::default() };
+        let mut chain = Self { network, logs: vec![Rc::default()], runs: code, ..Self::default() };
         let factory = chain.deploy([artifact("artifacts/Create2Factory"), DEPLOYER.abi_encode()].concat());
-        let platform = Platform::derive(&chain.network, factory);
+        let age = [Code::Present, Code::Last, Code::Released].iter().position(|&it| it == code).unwrap();
+        let platform = Platform::of_each_release(&chain.network, factory).nth(age).unwrap();
         chain.network.contracts = platform.contracts;
         for creation in platform.creations {
             chain.create(creation.init_code());
@@ -89,35 +99,30 @@ impl Chain {
         chain
     }
 
-    /// Releases code, as the key nodes would.
-    pub fn release(&mut self, code: Code) {
-        let contracts = self.network.contracts;
-        let codes = match code {
-            Code::Present => {
-                let creations = Platform::derive(&self.network, contracts.factory).creations;
-                ["token's code", "payroll's code"]
-                    .map(|name| creations.iter().rfind(|it| it.name == name).unwrap().address)
-            }
-            Code::Released => {
-                self.create_released("4cd33282", &["Readers", "Staff", "Views", "Payments", "Office"])
-            }
-            Code::Last => self
-                .create_released("45467612", &["Readers", "Staff", "Money", "Views", "Payments", "Office"]),
-        };
-        for (name, code) in ["token", "payroll"].map(code_name).into_iter().zip(codes) {
-            let call = releaseCall { name, code }.abi_encode();
-            self.send(contracts.committees, contracts.releases, call.into(), MOST_GAS).unwrap();
+    /// Releases the present code, as the key nodes would, and has the operators follow it.
+    pub fn upgrade(&mut self) {
+        let (contracts, mut succession) = (self.network.contracts, Address::ZERO);
+        if std::mem::take(&mut self.runs) == Code::Present {
+            return;
         }
-        self.runs = code;
+        for Released { name, modules } in Platform::release(contracts.factory) {
+            let code =
+                modules.iter().map(|it| self.create(it.init_code())).collect::<Vec<_>>().pop().unwrap();
+            let call = releaseCall { name: code_name(name), code }.abi_encode();
+            self.send(contracts.committees, contracts.releases, call.into(), MOST_GAS).unwrap();
+            succession = if name == "succession" { code } else { succession };
+        }
+        let call =
+            followCall { committees: contracts.committees, setup: Platform::second_setup(&self.network) };
+        for operator in self.network.operators.clone().iter() {
+            self.send(operator.address, succession, call.abi_encode().into(), MOST_GAS).unwrap();
+        }
     }
 
-    fn create_released(&mut self, release: &str, modules: &[&str]) -> [Address; 2] {
-        let (mut entry, mut hash) = (Address::ZERO, B256::ZERO);
-        for module in modules {
-            let code = [artifact(&format!("released/{release}/Firm{module}")), hash.to_vec()].concat();
-            (hash, entry) = (keccak256(&code), self.create(code));
-        }
-        [self.create(artifact(&format!("released/{release}/Token"))), entry]
+    /// The one whose views answer for both.
+    pub fn newest_executor(&self) -> Address {
+        let contracts = self.network.contracts;
+        contracts.second.filter(|_| self.runs == Code::Present).map_or(contracts.executor, |it| it.executor)
     }
 
     /// Leaves what `veilpay ledger restore` does.
@@ -150,8 +155,14 @@ impl Chain {
         self.state.commit(changes);
         for log in result.logs() {
             let event = Event::decode(&self.network.contracts, log.address, log.topics(), &log.data.data);
-            if let Some(Event::Program(program)) = event.unwrap() {
-                program.computations.into_iter().for_each(|it| self.values.compute(it));
+            let Some(event) = event.unwrap() else { continue };
+            event
+                .program()
+                .iter()
+                .flat_map(|it| it.computations.clone())
+                .for_each(|it| self.values.compute(it));
+            if let Event::Table(ran) = event {
+                self.tables.insert(ran.grants.table.id(), (self.logs.len(), ran.grants));
             }
         }
         self.logs.push(result.logs().into());
@@ -163,6 +174,12 @@ impl Chain {
         let (result, changes) = self.run(DEPLOYER, TxKind::Create, code.into(), MOST_GAS).unwrap();
         self.state.commit(changes);
         result.created_address().unwrap()
+    }
+
+    /// Whether a table's rule grants it, and the ledger still has that table's log.
+    pub fn rule_allows(&self, reader: Address, handle: Handle) -> bool {
+        let table = handle.table().and_then(|id| self.tables.get(&id));
+        table.is_some_and(|(block, grants)| !self.logs[*block].is_empty() && grants.allows(reader, handle))
     }
 
     /// The key nodes' word for a value.

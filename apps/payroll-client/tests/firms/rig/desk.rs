@@ -38,6 +38,16 @@ pub struct Setup {
     pub has_moved: bool,
 }
 
+impl Setup {
+    pub const PLAIN: Self = Self {
+        code: Code::Present,
+        has_token: false,
+        has_approver: false,
+        has_wallets: false,
+        has_moved: false,
+    };
+}
+
 #[derive(Clone)]
 pub struct Desk {
     pub world: World,
@@ -66,14 +76,19 @@ pub fn rows<T>(values: impl IntoIterator<Item = (Address, T)>) -> Vec<Row<T>> {
 /// With a bonus of $100 for each.
 pub fn payday(period: PayPeriod, workers: &[Address], is_held: bool) -> Payday {
     let pay = Pay { amounts: Amounts::Bonus(dollars(100)), note: "Thanks".into() };
-    Payday { period, label: 0, is_held, rows: rows(workers.iter().map(|&it| (it, pay.clone()))) }
+    Payday {
+        period,
+        pay_date: None,
+        label: 0,
+        is_held,
+        rows: rows(workers.iter().map(|&it| (it, pay.clone()))),
+    }
 }
 
 impl Desk {
     /// It withholds 40%, and has $1,000,000. Ann earns $5,000 with a limit of $1,000, and Bob $3,000.
     pub async fn open(setup: Setup) -> Self {
-        let world = World::new();
-        world.release(setup.code);
+        let world = World::new(setup.code);
         let signers = ["boss", "cfo"].into_iter().filter(|_| setup.has_wallets);
         let wallets = signers.map(|it| (it, world.wallet(it))).collect();
         let (boss, file) = (if setup.has_wallets { "founder" } else { "boss" }, Rc::default());
@@ -163,7 +178,7 @@ impl Desk {
 
     pub fn newcomer(&self, name: &str, salary: u64, limit: Option<u64>) -> (Address, Newcomer) {
         let terms = Terms { salary: dollars(salary), limit: limit.map(dollars) };
-        (self.address_of(name), Newcomer { name: name.into(), terms })
+        (self.address_of(name), Newcomer { name: name.into(), terms, ..Newcomer::default() })
     }
 
     /// Of $900, to "bank".
@@ -204,7 +219,9 @@ impl Desk {
         match job {
             Job::Pay(payday) => assert!(employer.release_file(payday, &sent).await? || payday.is_held),
             Job::Withdraw(it) if !employer.pay_out(it).await? => return Err(Error::KeepsChanging),
-            Job::Hire { .. } | Job::SetTerms(_) if self.token.is_some() => _ = employer.fund_limits().await?,
+            Job::Hire { .. } | Job::SetTerms(_) | Job::Roster(_) if self.token.is_some() => {
+                _ = employer.fund_limits().await?
+            }
             _ => {}
         }
         Ok(())
@@ -249,7 +266,7 @@ impl Desk {
         Job::Officers { employer, approver, reader, consents }
     }
 
-    async fn create_token(&self) -> (Address, Address) {
+    pub async fn create_token(&self) -> (Address, Address) {
         let issuer = self.world.party("boss");
         let network = issuer.network();
         let asset =

@@ -2,6 +2,7 @@
 
 mod chain;
 mod desk;
+mod earlier_calls;
 mod first_release;
 mod party;
 mod plain;

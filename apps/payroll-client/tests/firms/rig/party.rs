@@ -2,6 +2,7 @@
 
 use std::{
     cell::{Cell, RefCell},
+    collections::BTreeMap,
     rc::Rc,
 };
 
@@ -9,13 +10,14 @@ use alloy_primitives::{Address, B256, Bytes, Log, U256, keccak256};
 use alloy_sol_types::{SolCall, SolValue, sol};
 use futures::future::LocalBoxFuture;
 use veilpay_payroll_client::{
-    Host, HostError, Message, Network, Opened, Opening, Plaintext, TxLog, check_version, reader_secret,
+    Host, HostError, Message, Network, Opened, Opening, Plaintext, Plaintexts, TxLog, check_version,
+    reader_secret,
 };
-use veilpay_protocol::Identity;
+use veilpay_protocol::{Handle, Identity};
 
 use super::{
     chain::{Chain, Code, MOST_GAS, artifact, key},
-    plain, released,
+    earlier_calls, plain, released,
 };
 
 sol! {
@@ -32,20 +34,26 @@ const BLOCKS_PER_SEARCH: u64 = 5;
 pub struct World {
     chain: Rc<RefCell<Chain>>,
     draws: Rc<Cell<u64>>,
+    /// The name of the key that signs for each address.
+    signers: Rc<RefCell<BTreeMap<Address, String>>>,
 }
 
 impl World {
-    pub fn new() -> Self {
-        Self { chain: Rc::new(Chain::found().into()), draws: Rc::default() }
+    pub fn new(code: Code) -> Self {
+        Self { chain: Rc::new(Chain::found(code).into()), draws: Rc::default(), signers: Rc::default() }
     }
 
     /// A copy that goes its own way.
     pub fn fork(&self) -> Self {
-        Self { chain: Rc::new((*self.chain).clone()), draws: Rc::new((*self.draws).clone()) }
+        Self {
+            chain: Rc::new((*self.chain).clone()),
+            draws: Rc::new((*self.draws).clone()),
+            signers: Rc::new((*self.signers).clone()),
+        }
     }
 
-    pub fn release(&self, code: Code) {
-        self.chain.borrow_mut().release(code);
+    pub fn upgrade(&self) {
+        self.chain.borrow_mut().upgrade();
     }
 
     pub fn runs(&self) -> Code {
@@ -68,6 +76,7 @@ impl World {
     /// The same name always has the same key.
     pub fn party(&self, name: &str) -> Party {
         let own = key(name);
+        self.signers.borrow_mut().insert(own.address(), name.into());
         let reader = reader_secret(own.sign(Message::sign_in(&self.network()).digest).0.as_slice());
         let keys = Rc::new([own, Identity::from_secret(&reader.0).unwrap()]);
         Party { world: self.clone(), keys, wallet: None, is_of_this_release: false, fate: Rc::default() }
@@ -76,7 +85,14 @@ impl World {
     /// A contract wallet that takes the signatures of `signer`.
     pub fn wallet(&self, signer: &str) -> Address {
         let code = [artifact("artifacts/Wallet"), key(signer).address().abi_encode()].concat();
-        self.chain.borrow_mut().deploy(code)
+        let wallet = self.chain.borrow_mut().deploy(code);
+        self.signers.borrow_mut().insert(wallet, signer.into());
+        wallet
+    }
+
+    /// Nothing for an address that nobody signs for.
+    pub fn signature_of(&self, signer: Address, digest: B256) -> Bytes {
+        self.signers.borrow().get(&signer).map(|name| key(name).sign(digest).0.into()).unwrap_or_default()
     }
 
     pub fn view<C: SolCall>(&self, to: Address, call: C) -> C::Return {
@@ -88,11 +104,22 @@ impl World {
         if handle.is_zero() { 0 } else { self.chain.borrow().values.open(handle).value }
     }
 
-    fn network(&self) -> Network {
+    pub fn limbs(&self, handle: B256) -> Vec<i64> {
+        if handle.is_zero() { Vec::new() } else { self.chain.borrow().values.open(handle).limbs }
+    }
+
+    pub fn network(&self) -> Network {
         let network = &self.chain.borrow().network;
-        let veilpay_protocol::Contracts { executor, decryption, app_registry, releases, .. } =
+        let veilpay_protocol::Contracts { executor, decryption, app_registry, releases, second, .. } =
             network.contracts;
-        Network { chain_id: network.chain_id, executor, decryption, app_registry, releases }
+        Network {
+            chain_id: network.chain_id,
+            executor,
+            second_executor: second.map(|it| it.executor),
+            decryption,
+            app_registry,
+            releases,
+        }
     }
 }
 
@@ -116,6 +143,7 @@ struct Fate {
     sent_after: RefCell<Vec<usize>>,
     dies_after: Cell<Option<usize>>,
     was_overtaken: Cell<bool>,
+    spoils_proofs: Cell<bool>,
     /// A view's selector, and the output that it gets for it.
     pretence: RefCell<Option<([u8; 4], Bytes)>>,
     rival: RefCell<Option<(usize, LocalBoxFuture<'static, ()>)>>,
@@ -149,6 +177,11 @@ impl Party {
     /// All of `rival` happens after so many of its calls.
     pub fn overtake_after(&self, calls: usize, rival: impl Future<Output = ()> + 'static) {
         self.fate.rival.replace(Some((calls, Box::pin(rival))));
+    }
+
+    /// The operators will reject each batch that it proves.
+    pub fn spoil_proofs(&self) {
+        self.fate.spoils_proofs.set(true);
     }
 
     pub fn pretend<C: SolCall>(&self, output: &C::Return) {
@@ -300,6 +333,12 @@ impl Host for Party {
         if self.plays_0_2_0() && released::never_sent(&data) {
             return Ok(Vec::new());
         }
+        let is_earlier = !self.is_of_this_release && self.world.runs() != Code::Present;
+        let (data, gas) = match is_earlier.then(|| earlier_calls::translate(&self.world, to, &data)).flatten()
+        {
+            Some(earlier) => (earlier, None),
+            None => (data, gas),
+        };
         self.turn().await?;
         let sent = self.world.chain.borrow_mut().send(self.sender(), to, data, gas.unwrap_or(MOST_GAS));
         let logs = sent.map_err(HostError::Reverted)?;
@@ -316,14 +355,20 @@ impl Host for Party {
         Ok(values.into_iter().map(|it| plain::input(&self.network(), app, it)).collect())
     }
 
+    async fn encrypt_batch(&self, app: Address, values: Plaintexts) -> Result<Bytes, HostError> {
+        Ok(plain::batch(&self.network(), app, values, self.fate.spoils_proofs.get()))
+    }
+
     async fn open(&self, reader: Address, handles: &[B256], _: Opening) -> Result<Vec<Opened>, HostError> {
         self.key_of(reader)?;
-        let (world, executor) = (&self.world, self.network().executor);
+        let (world, executor) = (&self.world, self.world.chain.borrow().newest_executor());
         let is_granted = |list: &[B256]| {
             !world.view(executor, appThatGrantedCall { reader, list: list.to_vec() }).is_zero()
         };
         let may_read = |&handle: &B256| {
-            is_granted(&[handle]) || world.view(executor, canReadCall { handle, account: reader })
+            world.chain.borrow().rule_allows(reader, Handle(handle))
+                || is_granted(&[handle])
+                || world.view(executor, canReadCall { handle, account: reader })
         };
         if !is_granted(handles) && !handles.iter().all(may_read) {
             return Err(HostError::Other(format!("{reader} may not read that").into()));
@@ -332,7 +377,7 @@ impl Host for Party {
     }
 
     async fn attest(&self, handle: B256) -> Result<(i128, Bytes), HostError> {
-        assert!(self.world.view(self.network().executor, isPublicCall { handle }));
+        assert!(self.world.view(self.world.chain.borrow().newest_executor(), isPublicCall { handle }));
         Ok(self.world.chain.borrow().attest(handle))
     }
 }

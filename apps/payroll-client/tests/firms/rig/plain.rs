@@ -4,10 +4,15 @@ use std::collections::BTreeMap;
 
 use alloy_primitives::{Address, B256, Bytes, keccak256};
 use alloy_sol_types::SolValue;
-use veilpay_payroll_client::{Network, Opened, Plaintext};
+use veilpay_payroll_client::{Network, Opened, Plaintext, Plaintexts};
 use veilpay_protocol::{Computation, Handle, Operation};
 
 type Limbs = [i64; 8];
+
+const LIMB_BYTES: usize = 64;
+// After a value's eight bytes.
+const WIDTH: usize = 8;
+const SPOILED: usize = 9;
 
 #[derive(Clone, Default)]
 pub struct Values(BTreeMap<Handle, Limbs>);
@@ -16,6 +21,11 @@ impl Values {
     pub fn compute(&mut self, Computation { result, operation }: Computation) {
         let limbs = match operation.map(|it| self.0[&it]) {
             Operation::Input(input) => std::array::from_fn(|i| input.bytes[i].into()),
+            Operation::Verdict(batch) => {
+                std::array::from_fn(|i| (i == 0 && batch.bytes[SPOILED] == 1).into())
+            }
+            Operation::BatchedInput([0, ..], ciphertext) => std::array::from_fn(|i| ciphertext[i].into()),
+            Operation::BatchedInput(..) => Limbs::default(),
             Operation::Constant(value) => value.to_le_bytes().map(i64::from),
             Operation::Add(a, b) => std::array::from_fn(|i| a[i] + b[i]),
             Operation::Sub(a, b) => std::array::from_fn(|i| a[i] - b[i]),
@@ -44,6 +54,39 @@ pub fn input(network: &Network, app: Address, Plaintext { value, limbs, sender, 
     assert!(u128::from(value) < 1 << (8 * limbs), "{value} does not fit {limbs} limbs");
     let mut body = [&value.to_le_bytes()[..], &seed[..]].concat();
     body.resize(560 + 96 * usize::from(limbs) + 64 * limbs.next_power_of_two().ilog2() as usize, 1);
-    let context = (network.chain_id, network.executor, app, sender, u16::from(limbs), keccak256(&body));
+    tagged(network, app, sender, limbs.into(), body)
+}
+
+/// Each ciphertext begins with its value and its width. If it `is_spoiled`, its proof fails.
+pub fn batch(
+    network: &Network,
+    app: Address,
+    Plaintexts { values, sender, seed }: Plaintexts,
+    is_spoiled: bool,
+) -> Bytes {
+    let mut body = Vec::new();
+    for &(value, limbs) in &values {
+        assert!(u128::from(value) < 1 << (8 * limbs), "{value} does not fit {limbs} limbs");
+        let end = body.len() + LIMB_BYTES * usize::from(limbs);
+        body.extend([&value.to_le_bytes()[..], &[limbs, is_spoiled.into()], &seed[..]].concat());
+        body.resize(end, 1);
+    }
+    let limbs = body.len() / LIMB_BYTES;
+    body.resize(veilpay_cipher::batch_len(limbs) - 8, 0);
+    tagged(network, app, sender, limbs, body)
+}
+
+/// What [`batch`] was given.
+pub fn values_in(mut batch: &[u8]) -> Vec<(u64, u8)> {
+    let mut values = Vec::new();
+    while let limbs @ 1.. = batch[WIDTH] {
+        values.push((u64::from_le_bytes(batch[..WIDTH].try_into().unwrap()), limbs));
+        batch = &batch[LIMB_BYTES * usize::from(limbs)..];
+    }
+    values
+}
+
+fn tagged(network: &Network, app: Address, sender: Address, limbs: usize, body: Vec<u8>) -> Bytes {
+    let context = (network.chain_id, network.executor, app, sender, limbs as u64, keccak256(&body));
     [&body[..], &keccak256(context.abi_encode())[..8]].concat().into()
 }

@@ -20,7 +20,9 @@ pub fn answer(call: &[u8]) -> Option<Bytes> {
         ContractCalls::dues(_) => (0u64, Vec::<u32>::new(), 0u64, 0u32).abi_encode(),
         ContractCalls::keyChangesOf(it) => vec![U256::ZERO; it.accounts.len()].abi_encode(),
         ContractCalls::secretOf(_) => [B256::ZERO; 2].abi_encode(),
-        ContractCalls::wasRecovered(_) | ContractCalls::unsummedOf(_) => U256::ZERO.abi_encode(),
+        ContractCalls::wasRecovered(_) | ContractCalls::linesWaiting(_) | ContractCalls::unsummedOf(_) => {
+            U256::ZERO.abi_encode()
+        }
         ContractCalls::surplusReserves(_) => Vec::<B256>::new().abi_encode(),
         ContractCalls::isWithdrawalVoid(_) => false.abi_encode(),
         _ => return None,

@@ -5,9 +5,9 @@ import { formatCount, plural } from '../../format.ts'
 import type { Field, Outline } from '../../payroll/rules.ts'
 import { Failure, Notice } from '../../ui/parts.tsx'
 import type { Office } from '../client.ts'
-import type { Hex, Job, Purpose, StaffMember, UnreadColumn } from '../types.ts'
+import type { Hex, Job, Purpose, Review, StaffMember, UnreadColumn } from '../types.ts'
 import { FilePicker, Mapping, useFileReview } from './file.tsx'
-import { carryOut, JobState, useJob } from './job.tsx'
+import { carryOut, JobState, type Outcome, useJob } from './job.tsx'
 import { withNames } from './names.ts'
 import { Problems } from './Problems.tsx'
 import { QuotaWarning } from './QuotaCard.tsx'
@@ -31,6 +31,21 @@ type Props = {
   children?: ComponentChildren
 }
 
+const RAISED = 'The raises are set.'
+
+const totalOf = (review: Review | null) => review?.summary.kind === 'pay' && review.summary.total
+
+/** For raises that are not set yet, such as those that wait for a second approver. */
+function afterRaises(outcome: Outcome): Outcome {
+  const add = <Told extends { words: string }>(told: Told) => ({
+    ...told,
+    words: `${told.words} That is only for the raises. Once they are set, choose the pay file again.`,
+  })
+  if (typeof outcome === 'string') return outcome
+  const { now } = outcome
+  return { ...add(outcome), now: now && (async () => add(await now())) }
+}
+
 /** From a file, by way of its review, to one approval. */
 export function FileJob(props: Props) {
   const { office, staff, purpose, lacks, fields, words, holdsFor, remarks, children } = props
@@ -51,10 +66,19 @@ export function FileJob(props: Props) {
     planned && 'dismiss' in planned ? planned.dismiss.length : (plan?.review?.summary.workers ?? 0)
   const send = () => {
     if (!planned) return
+    const { chosen } = review
     review.reset()
     const seen = { reviewed: plan.version, review: plan.review }
     job.start(async (watch) => {
       await office.remember(plan.choices, watch)
+      if (plan.raises && chosen) {
+        const outcome = await carryOut(office, { job: plan.raises }, watch, RAISED, seen)
+        if (outcome !== RAISED) return afterRaises(outcome)
+        const next = await office.plan(purpose, chosen.bytes, chosen.layout, watch)
+        if (totalOf(next.review) !== totalOf(plan.review))
+          throw new Error(`${RAISED} But the firm has changed meanwhile, so choose the file again.`)
+        seen.reviewed = next.version
+      }
       return carryOut(office, { job: planned }, watch, words.done, seen)
     }, workers)
   }

@@ -11,11 +11,13 @@ import { Card, Failure, Notice } from '../../ui/parts.tsx'
 import { Tabs } from '../../ui/Tabs.tsx'
 import { type Office, officeOf, readerOf } from '../client.ts'
 import { Origin } from '../Origin.tsx'
+import { Revival } from '../Revival.tsx'
 import { useSummary } from '../useSummary.ts'
 import { WalletSignIn } from '../WalletSignIn.tsx'
 import { AdoptCard } from './AdoptCard.tsx'
 import { FinishCard } from './ApprovalCards.tsx'
 import type { Books, Visit } from './books.ts'
+import { HistoryCard } from './HistoryCard.tsx'
 import { ConsentCard, OfficersCard } from './KeyCards.tsx'
 import { MoneyCard } from './MoneyCard.tsx'
 import { OutsidersCard } from './OutsidersCard.tsx'
@@ -23,6 +25,7 @@ import { OutsiderView } from './OutsiderView.tsx'
 import { PayCard } from './PayCard.tsx'
 import { PayeesCard } from './Payees.tsx'
 import { QuotaCard } from './QuotaCard.tsx'
+import { RosterCard } from './RosterCard.tsx'
 import { RunsCard } from './RunsCard.tsx'
 import { FirmCard, GasCard } from './SettingsCards.tsx'
 import { SpareCard } from './SpareCards.tsx'
@@ -37,6 +40,7 @@ export function OfficePage({ session }: { session: Session }) {
     <>
       <Origin summary={summary} />
       <Failure error={error} />
+      <Revival session={session} of="officers" party={session.address} />
       {isAddressEqual(summary.employer, session.address) ? (
         <WalletSignIn session={session} title="Open the books" as="employer" named={summary.reader}>
           <Unlocking key={summary.reader} {...visit} />
@@ -127,8 +131,20 @@ function OpenBooks({ office, ask, summary }: Pick<Books, 'office' | 'ask' | 'sum
               <QuotaCard quota={quota} />
             </>,
           ),
-          Staff: columns(<StaffCard {...books} />, <StaffFileCards {...books} quota={quota} />),
-          Reports: columns(<YearCard {...books} />, <OutsidersCard {...books} />),
+          Staff: columns(
+            <>
+              <StaffCard {...books} />
+              <RosterCard {...books} quota={quota} />
+            </>,
+            <StaffFileCards {...books} quota={quota} />,
+          ),
+          Reports: columns(
+            <>
+              <YearCard {...books} />
+              <HistoryCard {...books} />
+            </>,
+            <OutsidersCard {...books} />,
+          ),
           Settings: columns(
             <>
               <FirmCard {...books} />

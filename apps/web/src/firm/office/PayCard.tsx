@@ -1,10 +1,10 @@
 import type { Quota } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
-import { getAddress } from 'viem'
 import type { Field, Outline } from '../../payroll/rules.ts'
 import { downloadCsv } from '../../ui/download.ts'
 import { Card, Notice } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
+import { listOf } from '../figures.ts'
 import type { Books } from './books.ts'
 import { FileJob } from './FileJob.tsx'
 import { PayLines } from './PayLines.tsx'
@@ -25,6 +25,7 @@ const ITEMS: Field[] = [
 
 const fields = (outline?: Outline): Field[] => [
   'address',
+  'staff_number',
   'bonus',
   'net',
   ...(outline?.columns.net === undefined ? [] : ITEMS),
@@ -33,7 +34,7 @@ const fields = (outline?: Outline): Field[] => [
 
 const WORDS = {
   label: 'Choose or drop a pay file',
-  columns: 'the columns address and bonus, or address, net and each withholding',
+  columns: 'an address or a staff number, and bonus, or net and each withholding',
   action: 'Approve and pay',
   done: 'The payments are final and due. You can correct them until you release them.',
 }
@@ -41,14 +42,13 @@ const WORDS = {
 export function PayCard({ office, summary, staff, quota }: Books & { quota?: Quota }) {
   const [period, setPeriod] = useState('')
   const [reference, setReference] = useState('')
+  const [payDate, setPayDate] = useState('')
   const example = `${summary.year}-01`
   const saveTemplate = () =>
-    downloadCsv('pay.csv', [
-      ['name', 'address', 'bonus'],
-      ...(staff ?? [])
-        .filter((it) => it.is_employed)
-        .map((it) => [it.name, getAddress(it.worker), '0.00']),
-    ])
+    downloadCsv(
+      'pay.csv',
+      listOf(staff?.filter((it) => it.is_employed) ?? [], ['bonus'], () => ['0.00']),
+    )
   const template = (
     <button type="button" class="quiet" disabled={!staff} onClick={saveTemplate}>
       Download a file to fill in
@@ -60,7 +60,7 @@ export function PayCard({ office, summary, staff, quota }: Books & { quota?: Quo
       <FileJob
         office={office}
         staff={staff}
-        purpose={{ pay: { period, off_cycle: reference.trim() } }}
+        purpose={{ pay: { period, off_cycle: reference.trim(), pay_date: payDate.trim() } }}
         lacks={period.trim() ? undefined : `Enter the period first, such as ${example}.`}
         fields={fields}
         words={WORDS}
@@ -77,6 +77,12 @@ export function PayCard({ office, summary, staff, quota }: Books & { quota?: Quo
             placeholder={`Such as ${example}`}
             value={period}
             onInput={setPeriod}
+          />
+          <TextField
+            label="Pay date, unless the file has one"
+            placeholder={`Such as ${summary.year}-02-05`}
+            value={payDate}
+            onInput={setPayDate}
           />
           <TextField
             label="Reference, only for off-cycle pay"

@@ -28,11 +28,12 @@ export function PayLines({ file, paidBefore, staff }: Props) {
 /** Who gets what of a pay file, by the firm's own names. A zero too many comes to the top. */
 function Amounts({ rows, staff = [] }: { rows: Row<Pay>[]; staff?: StaffMember[] }) {
   const people = useMemo(() => {
-    const names = new Map(staff.map((it) => [it.worker, it.name]))
+    const names = new Map(staff.map((it) => [it.worker, it]))
     return rows
       .map(({ worker, value: { amounts } }) => ({
         worker,
-        name: names.get(worker) ?? '',
+        name: names.get(worker)?.name ?? '',
+        number: names.get(worker)?.number,
         micros:
           'items' in amounts
             ? microsOf(amounts.items.net) + microsOf(amounts.items.reimbursement)

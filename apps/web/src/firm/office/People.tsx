@@ -5,16 +5,21 @@ import { Account } from '../../ui/Account.tsx'
 import { Paged } from '../../ui/Paged.tsx'
 
 /** `index` tells two payments of one worker apart. */
-type Person = { worker: Address; name: string; index?: number }
+type Person = { worker: Address; name: string; number?: string; index?: number }
 
-export const nameOf = ({ worker, name }: Person): string => name || shortHex(getAddress(worker))
+export const nameOf = ({ worker, name, number }: Person): string =>
+  (number && name ? `${number} (${name})` : number || name) || shortHex(getAddress(worker))
 
 type Props<Each> = { people: Each[]; label: string; children?: (each: Each) => ComponentChildren }
 
 /** Workers to search and page through, each with whatever `children` puts beside its name. */
 export function People<Each extends Person>({ people, label, children }: Props<Each>) {
   return (
-    <Paged items={people} textOf={({ name, worker }) => `${name} ${worker}`} label={label}>
+    <Paged
+      items={people}
+      textOf={({ name, number = '', worker }) => `${name} ${number} ${worker}`}
+      label={label}
+    >
       {(each) => (
         <li key={`${each.worker} ${each.index}`}>
           <span class="grow">

@@ -6,6 +6,7 @@ import { Amount } from '../../ui/Amount.tsx'
 import { downloadCsv } from '../../ui/download.ts'
 import { Paged } from '../../ui/Paged.tsx'
 import { Notice } from '../../ui/parts.tsx'
+import { listOf } from '../figures.ts'
 import type { Contents, Effect } from '../types.ts'
 
 export function RequestContents({ description: { words, rows }, checks }: Contents) {
@@ -43,23 +44,20 @@ const cellsOf = ({ amounts, texts }: Effect) => [...amounts, ...texts]
 function Rows({ rows }: { rows: Effect[] }) {
   const save = () => {
     const columns = [...new Set(rows.flatMap((row) => cellsOf(row).map(([column]) => column)))]
-    downloadCsv('request.csv', [
-      ['name', 'address', ...columns],
-      ...rows.map((row) => [
-        row.name,
-        getAddress(row.worker),
-        ...columns.map((it) => new Map(cellsOf(row)).get(it) ?? ''),
-      ]),
-    ])
+    downloadCsv(
+      'request.csv',
+      listOf(rows, columns, (row) => columns.map((it) => new Map(cellsOf(row)).get(it) ?? '')),
+    )
   }
-  const textOf = (row: Effect) => [row.name, row.worker, ...cellsOf(row).flat()].join(' ')
+  const textOf = (row: Effect) =>
+    [row.number, row.name, row.worker, ...cellsOf(row).flat()].join(' ')
   return (
     <>
       <Paged items={rows} textOf={textOf} label="Search its lines">
-        {({ worker, name, amounts, texts }) => (
+        {({ worker, name, number, amounts, texts }) => (
           <li key={worker}>
             <div class="grow breakable">
-              {name && <div>{name}</div>}
+              {(number || name) && <div>{`${number} ${name}`.trim()}</div>}
               <code>{getAddress(worker)}</code>
               <div>
                 {amounts.map(([column, dollars], i) => (

@@ -25,6 +25,21 @@ export function Summary({ summary, job }: Pick<Review, 'summary'> & { job: Job }
         }}
       />
     )
+  if (summary.kind === 'roster')
+    return (
+      <>
+        <p>
+          {formatCount(summary.hires)} to hire, {formatCount(summary.changes)} to change, and{' '}
+          {formatCount(summary.leavers)} to dismiss.
+        </p>
+        <Figures
+          lines={{
+            'All salaries now': microsOf(summary.before),
+            Afterwards: microsOf(summary.after),
+          }}
+        />
+      </>
+    )
   if (summary.kind === 'hire') {
     return (
       <Figures
@@ -35,7 +50,7 @@ export function Summary({ summary, job }: Pick<Review, 'summary'> & { job: Job }
       />
     )
   }
-  const { period, year, salaries, bonuses, total, treasury } = summary
+  const { period, pay_date, year, salaries, bonuses, total, treasury } = summary
   const days = period?.dates ? `${period.dates.first} to ${period.dates.last}` : period?.name
   const payday = 'pay' in job ? job.pay : undefined
   const reimburses = payday?.rows.some(
@@ -52,7 +67,8 @@ export function Summary({ summary, job }: Pick<Review, 'summary'> & { job: Job }
   return (
     <>
       <p>
-        It is for <strong>{days ?? 'a period with no name'}</strong>, in tax year {year}.
+        It is for <strong>{days ?? 'a period with no name'}</strong>
+        {pay_date && `, and is paid on ${pay_date}`}, in tax year {year}.
       </p>
       {payday?.period.off_cycle && (
         <Notice tone="warn">
@@ -115,7 +131,7 @@ export function Approval({ review, action, onSend, onCancel }: Props) {
   return (
     <>
       {review?.findings.map((finding) => (
-        <FindingNotice key={finding.message} {...finding} />
+        <FindingNotice key={`${finding.message} ${finding.details[0]}`} {...finding} />
       ))}
       {verdict === 'needs_yes' && (
         <label class="choice">

@@ -51,6 +51,7 @@ export function RunFigures({ run, totals, isUpdating }: Props) {
       <div class="row apart">
         <span>
           {plural(payments, 'payment')} for <strong>{describePeriod(period)}</strong>
+          {totals.pay_date && `, with the pay date ${totals.pay_date}`}
         </span>
         <Badge tone={isUpdating ? 'idle' : is_due ? 'warn' : 'good'}>
           {isUpdating ? 'Updating…' : is_due ? 'Due' : 'Paid'}

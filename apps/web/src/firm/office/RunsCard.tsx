@@ -129,6 +129,7 @@ function Register({ office, summary, staff, runs = [], period }: Books & { perio
     const order = { job: { reverse: { worker, payment: { run, index }, note } } }
     job.start((watch) => carryOut(office, order, watch, done, { doneBefore: REVERSED_BEFORE }))
   }
+  const lost = result?.filter((it) => it.is_lost) ?? []
   const save = () =>
     downloadCsv(
       `register-${period.off_cycle ?? period.dates.first}.csv`,
@@ -147,6 +148,12 @@ function Register({ office, summary, staff, runs = [], period }: Books & { perio
         </button>
       </div>
       <Failure error={error} />
+      {lost.length > 0 && (
+        <Notice tone="bad">
+          The operators rejected the proof of these payments, and took their amounts for zero.
+          Reverse each, and pay the file again: {lost.map(nameOf).join(', ')}.
+        </Notice>
+      )}
       <People people={result ?? []} label="Search the register">
         {(line) => (
           <span class="register-line">

@@ -6,6 +6,7 @@ import type { Field } from '../../payroll/rules.ts'
 import { downloadCsv } from '../../ui/download.ts'
 import { useLoad } from '../../ui/hooks.ts'
 import { Badge, Card, Failure, Notice } from '../../ui/parts.tsx'
+import { listOf } from '../figures.ts'
 import type { Order, StaffMember } from '../types.ts'
 import type { Books } from './books.ts'
 import { FileJob } from './FileJob.tsx'
@@ -39,10 +40,21 @@ export function StaffCard({ office, summary, staff, reloadStaff }: Books) {
     )
   const save = () =>
     job.start(async (watch) => {
-      const rows = (await office.ask('present_staff', null, watch)).map(
-        ([{ name, worker }, [salary, limit]]) => [name, getAddress(worker), salary, limit ?? ''],
+      const people = (await office.ask('present_staff', null, watch)).map(
+        ([member, [salary, limit], raise]) => ({ ...member, salary, limit, raise }),
       )
-      downloadCsv('staff.csv', [['name', 'address', 'salary', 'limit'], ...rows])
+      const columns = [
+        'salary',
+        'limit',
+        ...(people.some((it) => it.raise) ? ['waiting_raise'] : []),
+      ]
+      const list = listOf(people, columns, ({ salary, limit, raise }) =>
+        [salary, limit ?? '', raise ? `${raise.salary} from ${raise.from}` : ''].slice(
+          0,
+          columns.length,
+        ),
+      )
+      downloadCsv('staff.csv', list)
       return 'staff.csv is saved. To change terms, edit it and drop it on “Raises and other changes”.'
     })
   const termsOf = async ({ worker }: StaffMember, signal: AbortSignal) => {
@@ -120,23 +132,23 @@ function Unveiled({ of, open, version }: VeiledProps) {
 
 const HIRING = {
   label: 'Hire from a file',
-  columns: 'the columns name, address, salary and optionally limit',
+  columns: 'the columns name, address, salary and optionally limit and a staff number',
   action: 'Approve and hire',
   done: 'Everyone in the file is hired.',
 }
 const CHANGING = {
   label: 'Change terms from a file',
-  columns: 'the column address, and salary, limit or name',
+  columns: 'an address or a staff number, and salary, limit or name',
   action: 'Approve the changes',
   done: 'The terms are changed.',
 }
 const DISMISSING = {
   label: 'Dismiss from a file',
-  columns: 'the column address',
+  columns: 'an address or a staff number',
   action: 'Approve and dismiss',
   done: 'Everyone in the file is dismissed.',
 }
-const termFields = (): Field[] => ['address', 'name', 'salary', 'limit']
+const termFields = (): Field[] => ['address', 'staff_number', 'name', 'salary', 'limit']
 
 export function StaffFileCards({ office, staff, quota }: Books & { quota?: Quota }) {
   const [takesBack, setTakesBack] = useState(false)
@@ -176,7 +188,7 @@ export function StaffFileCards({ office, staff, quota }: Books & { quota?: Quota
         <FileJob
           office={office}
           purpose={{ dismiss: null }}
-          fields={() => ['address', 'name']}
+          fields={() => ['address', 'staff_number', 'name']}
           words={DISMISSING}
           remarks={(job) => {
             const leaving = new Set('dismiss' in job ? job.dismiss : [])

@@ -11,7 +11,7 @@ import { yearsBeforeMove } from '../predecessor.ts'
 import type { Summary, WorkerLines, YearLine } from '../types.ts'
 import type { Books } from './books.ts'
 import { carryOut, JobState, useJob } from './job.tsx'
-import { Action, People } from './People.tsx'
+import { Action, nameOf, People } from './People.tsx'
 
 type ChooserProps = Pick<Books, 'office' | 'summary' | 'runs'> & {
   year: number
@@ -126,7 +126,8 @@ export function YearCard(books: Books) {
           name={`statement-${year}-${shown.worker}`}
           facts={{
             Employer: `${books.name ?? ''}\n${getAddress(summary.employer)}`.trim(),
-            Employee: `${shown.name}\n${getAddress(shown.worker)}`.trim(),
+            Employee:
+              `${shown.number ? nameOf(shown) : shown.name}\n${getAddress(shown.worker)}`.trim(),
             'Tax year': `${year}${isRunning ? ', which has not ended' : ''}`,
             ...(gap && { Note: gap }),
           }}

@@ -127,7 +127,10 @@ export function Mapping({ chosen, fields, isRefused, onChange }: MappingProps) {
   const { sheets, header, columns } = outline
   if (sheets.length + header.length === 0) return null
   const required = REQUIRED.filter(
-    (it) => fields.includes(it) && (it !== 'bonus' || columns.net === undefined),
+    (it) =>
+      fields.includes(it) &&
+      (it !== 'bonus' || columns.net === undefined) &&
+      (it !== 'address' || columns.staff_number === undefined),
   )
   const mayHelp =
     outline.has_lost_letters ||

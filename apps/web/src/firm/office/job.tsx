@@ -3,7 +3,6 @@
 import { describeProgress } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
 import { formatCount, formatDuration } from '../../format.ts'
-import { AMOUNT_LIMBS } from '../../payroll/contract.ts'
 import { POLL_MS } from '../../site.ts'
 import { download } from '../../ui/download.ts'
 import { usePoll, useTask } from '../../ui/hooks.ts'
@@ -54,8 +53,10 @@ function watchOf(report: (status: Status) => void, workers: number): Watch {
     onProgress(progress) {
       if (status.phase === 'checking') report({ ...status, detail: describeProgress(progress) })
     },
-    onEncrypted(limbs) {
-      if (limbs === AMOUNT_LIMBS && encrypted < workers) update('encrypting', ++encrypted, workers)
+    onEncrypted(more) {
+      if (encrypted === workers) return
+      encrypted = Math.min(workers, encrypted + more)
+      update('encrypting', encrypted, workers)
     },
     onSteps({ done, total }) {
       encrypted = workers

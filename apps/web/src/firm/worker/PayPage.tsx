@@ -11,6 +11,7 @@ import { ReadersCard } from '../../ui/ReadersCard.tsx'
 import { asAnyone, asWorker } from '../client.ts'
 import { Origin } from '../Origin.tsx'
 import { readPayees } from '../payees.ts'
+import { Revival } from '../Revival.tsx'
 import { useSummary } from '../useSummary.ts'
 import { WalletSignIn } from '../WalletSignIn.tsx'
 import { AdvanceCard } from './AdvanceCard.tsx'
@@ -128,6 +129,7 @@ function Cards(account: Account) {
   const { session, summary } = account
   return (
     <>
+      <Revival session={session} of="workers" party={account.record.account} />
       <p class="in-print">To print a payslip, first press “Full payslip”.</p>
       <div class="columns private">
         <PayslipCard {...account} />

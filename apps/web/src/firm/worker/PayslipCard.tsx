@@ -206,6 +206,7 @@ function Paper(props: Account & { slip: Opened; isDue: boolean; onClose: () => v
           Employer: `${slip.names.firm}\n${getAddress(summary.employer)}`.trim(),
           Employee: `${slip.names.worker}\n${getAddress(record.account)}`.trim(),
           Period: describePeriod(slip.period),
+          ...(slip.pay_date && { 'Pay date': slip.pay_date }),
           'Tax year': `${slip.year}`,
           State: isDue ? 'Due, and not yet paid' : 'Paid',
           ...(notes.length > 0 && { Notes: notes.join('\n') }),

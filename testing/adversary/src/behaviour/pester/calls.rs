@@ -2,22 +2,27 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
-use rand::Rng;
 use tokio::sync::watch;
 use veilpay_chain::{Rpc, Scope, follow};
-use veilpay_protocol::stream::{MAX_FETCH, Want, WantResults};
+use veilpay_client::ReadSession;
+use veilpay_protocol::permit::PERMIT_LIFETIME_S;
+use veilpay_protocol::shares::{AskShares, MAX_BATCH_ASKS, ShareAsk, Warrant};
+use veilpay_protocol::stream::WantResults;
 use veilpay_protocol::wire::{self, AskCiphertexts, AskProofs, MAX_ASK};
 use veilpay_protocol::{
-    B256, BatchId, Block, ChainUpdate, Event, Handle, Identity, Network, Request, RequestId, Tier,
+    Address, B256, BatchId, Block, ChainUpdate, Class, Event, Handle, Identity, Network, Read, Request, Tier,
 };
+
+use crate::behaviour::prowl;
+use crate::evidence::{Evidence, Target, forged_values};
+use crate::intruder::batches;
 
 /// An operator builds the trees of this many blocks for one call, and no more.
 const PROOF_BLOCKS: usize = 64;
-/// More than a stream of a pesterer has credit for at once.
-const FORBIDDEN_READS: usize = 256;
-const MAX_OLD_REQUESTS: usize = 1 << 20;
+const OLD_REQUESTS: usize = 16;
 
 /// Made once for all pesterers and peers, so that pestering costs next to nothing.
 #[derive(Clone, Default)]
@@ -25,8 +30,10 @@ pub struct Calls {
     pub proofs: Bytes,
     pub ciphertexts: Bytes,
     pub results: WantResults,
-    pub old_requests: Arc<[Want]>,
-    pub forbidden_reads: Arc<[Want]>,
+    /// `None` until there is something to name.
+    pub old_requests: Option<AskShares>,
+    pub invented_requests: Option<AskShares>,
+    pub forbidden_reads: Option<AskShares>,
 }
 
 /// What the final blocks offer.
@@ -37,28 +44,37 @@ struct Targets {
     /// Operations, block and handle, of the fullest batches whose checkpoints are recorded. Operators have
     /// finished these, so they cannot answer "not yet" for free.
     fullest: BTreeSet<(usize, u64, B256)>,
-    requests: Vec<(RequestId, u64)>,
+    /// Real ones, which a key node must answer as often as it is asked.
+    requests: Vec<Target>,
     /// The newest results, as many as one call may name.
     handles: VecDeque<Handle>,
 }
 
 /// Keeps `calls` up to date for as long as the ledger can be followed.
 pub async fn prepare(network: Arc<Network>, ledger: Rpc, calls: watch::Sender<Calls>) {
-    let mut updates = follow(ledger, &network, Scope::All, None);
+    let mut updates = follow(ledger.clone(), &network, Scope::All, None);
     let (mut targets, mut not_final) = (Targets::default(), VecDeque::new());
+    let evidence = Evidence::start(&network);
     while let Some(Ok(update)) = updates.recv().await {
         match update {
             ChainUpdate::Commit(block) => not_final.push_back(block),
             ChainUpdate::Revert(_) => drop(not_final.pop_back()),
             ChainUpdate::Finalize(_) => {
-                not_final.pop_front().iter().for_each(|block| targets.add(block));
-                let rng = &mut rand::thread_rng();
+                let Some(block) = not_final.pop_front() else { continue };
+                targets.add(&block);
+                if targets.requests.len() < OLD_REQUESTS && block.requests().next().is_some() {
+                    let requests = prowl::sample(&network, &ledger, block.number).await.unwrap_or_default();
+                    targets
+                        .requests
+                        .extend(requests.into_iter().map(|it| evidence.target(Warrant::Ledger(it))));
+                }
                 calls.send_replace(Calls {
                     proofs: wire::encode(&targets.proofs()).into(),
                     ciphertexts: wire::encode(&AskCiphertexts(targets.handles.clone().into())).into(),
                     results: targets.results(),
-                    old_requests: targets.old_requests(rng).into(),
-                    forbidden_reads: targets.forbidden_reads(&network, &Identity::generate(rng)).into(),
+                    old_requests: first_batch(0, targets.requests.iter().map(Target::ask)),
+                    invented_requests: targets.invented_requests(),
+                    forbidden_reads: targets.forbidden_reads(&network),
                 });
             }
         }
@@ -84,8 +100,6 @@ impl Targets {
         }
         self.handles.extend(block.computations().map(|computation| computation.result));
         self.handles.drain(..self.handles.len().saturating_sub(MAX_ASK));
-        let room = MAX_OLD_REQUESTS - self.requests.len();
-        self.requests.extend(block.requests().map(|request| (request.id, block.number)).take(room));
     }
 
     fn proofs(&self) -> AskProofs {
@@ -95,32 +109,36 @@ impl Targets {
     /// Each of these votes must be read, sorted and signed anew.
     fn results(&self) -> WantResults {
         let handles = Vec::from(self.handles.clone());
-        WantResults {
-            fetch: handles.iter().copied().take(MAX_FETCH).collect(),
-            cancel: handles.clone(),
-            stand_by: Vec::new(),
-            add: handles,
-        }
+        WantResults { add: handles.iter().map(|&handle| vec![handle]).collect(), cancel: handles }
     }
 
-    /// Well signed and new, so that the key node must check each signature and then ask the ledger.
-    fn forbidden_reads(&self, network: &Network, reader: &Identity) -> Vec<Want> {
+    /// Each has a permit of its own, well signed and new, so that the key node must check it and then ask the ledger.
+    fn forbidden_reads(&self, network: &Network) -> Option<AskShares> {
+        let expires_at = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() + PERMIT_LIFETIME_S / 2;
+        let reader = Identity::generate(&mut rand::thread_rng());
+        self.full_batch(|handles| {
+            let permit = *ReadSession::new(network, &reader, Address::ZERO, expires_at).permit();
+            Warrant::Permit { permit, read: Read::new(handles) }
+        })
+    }
+
+    /// The key node must ask the ledger to find out that they never were.
+    fn invented_requests(&self) -> Option<AskShares> {
+        self.full_batch(|handles| {
+            Warrant::Ledger(Request::new(Address::ZERO, handles, B256::new(rand::random()), 0))
+        })
+    }
+
+    fn full_batch(&self, warrant: impl Fn(Vec<Handle>) -> Warrant) -> Option<AskShares> {
         let block = self.fullest.last().map_or(0, |&(_, block, _)| block);
-        let read = |&handle| {
-            let request = Request::new(reader.address(), vec![handle], B256::ZERO, u64::MAX);
-            Want::direct(request.sign(network, reader), block)
-        };
-        self.handles.iter().take(FORBIDDEN_READS).map(read).collect()
+        let ask = |&handle| ShareAsk { warrant: warrant(vec![handle]), values: forged_values(&[handle]) };
+        first_batch(block, self.handles.iter().map(ask))
     }
+}
 
-    /// A run of real requests, whose answers the key node must copy or make again. Then one that never was
-    /// for each full block, which it must load from the ledger to find that out.
-    fn old_requests(&self, rng: &mut impl Rng) -> Vec<Want> {
-        let count = self.requests.len().min(MAX_ASK - PROOF_BLOCKS);
-        let real = &self.requests[rng.gen_range(0..=self.requests.len() - count)..][..count];
-        let invented = self.fullest.iter().map(|&(_, block, _)| (B256::new(rng.r#gen()), block));
-        real.iter().copied().chain(invented).map(|(id, block)| Want::OnLedger { id, block }).collect()
-    }
+/// As full as it may be, with repeats if need be.
+fn first_batch(block: u64, asks: impl Iterator<Item = ShareAsk> + Clone) -> Option<AskShares> {
+    batches(Class::Covered, block, asks.cycle().take(MAX_BATCH_ASKS)).into_iter().next()
 }
 
 #[cfg(test)]
@@ -149,12 +167,11 @@ mod tests {
         (1..=100).for_each(|number| targets.add(&block(number)));
         assert_eq!(targets.proofs().0, (36..100).map(handle).collect::<Vec<_>>());
 
-        targets.requests = vec![(B256::ZERO, 1); 2 * MAX_ASK];
-        let asked = targets.old_requests(&mut rand::thread_rng());
-        let block_of = |want: &Want| match *want {
-            Want::Direct { block, .. } | Want::OnLedger { block, .. } | Want::Shared { block, .. } => block,
-        };
-        let blocks: BTreeSet<u64> = asked.iter().map(block_of).collect();
-        assert_eq!((asked.len(), blocks.len()), (MAX_ASK, 65));
+        for batch in [targets.invented_requests(), targets.forbidden_reads(&Network::default())] {
+            let mut batch = batch.unwrap();
+            assert!(batch.fits());
+            batch.asks.push(batch.asks[0].clone());
+            assert!(!batch.fits() || batch.asks.len() > MAX_BATCH_ASKS);
+        }
     }
 }

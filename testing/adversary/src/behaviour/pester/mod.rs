@@ -75,9 +75,9 @@ impl Pesterer {
                 for (slot, class) in (0..CALLS_AT_EACH_PEER).zip(Class::ALL.into_iter().cycle()) {
                     let is_seated = slot >= CALLS_AS_A_STRANGER;
                     let (to, calls) = (if is_seated { &seated } else { &stranger }.clone(), calls.clone());
-                    // A seat may have four streams of each class at a key node, but only one at an operator.
+                    // A seat may have only one stream of each class at an operator.
                     if peer.role != Role::Operator {
-                        open.spawn(streams::want_shares(to, class, slot, calls, self.asks.clone()));
+                        open.spawn(streams::ask_shares(to, class, slot, calls, self.asks.clone()));
                     } else if slot % CALLS_AS_A_STRANGER < Class::ALL.len() && slot < 2 * CALLS_AS_A_STRANGER
                     {
                         open.spawn(streams::want_results(to, class, calls));
@@ -121,7 +121,7 @@ mod tests {
     use axum::http::{HeaderMap, Uri};
     use tokio::sync::mpsc;
     use veilpay_node::{CancellationToken, Server};
-    use veilpay_protocol::stream::{Subscription, WantResults, WantShares};
+    use veilpay_protocol::stream::{Subscription, WantResults};
     use veilpay_protocol::{B256, Committee, Identity, KeyNodeInfo, OperatorInfo, Seat};
 
     use super::*;
@@ -134,6 +134,8 @@ mod tests {
         let (identity, peer) =
             (Identity::from_secret(&[1; 32]).unwrap(), Identity::from_secret(&[2; 32]).unwrap().address());
         let network = Arc::new(Network {
+            spares: Vec::new(),
+            revision: Default::default(),
             urls: Default::default(),
             deployed: None,
             chain_id: 1,
@@ -181,14 +183,15 @@ mod tests {
                 open.push(arrived.recv().await.unwrap());
             }
             let at = |path| open.iter().filter(|((called, _), _)| called.starts_with(path)).count();
-            let paths = ["/v1/proofs", "/v1/ciphertexts", "/v1/results/", "/v1/shares/"];
+            let paths = ["/v1/proofs", "/v1/ciphertexts", "/v1/results/", "/v1/shares"];
             assert_eq!(paths.map(at), [8, 2, 6, 16]);
             let seated = || open.iter().filter(|((_, seat), _)| *seat == Some(Seat::Operator(0)));
             assert_eq!(seated().count(), 24);
-            for class in Class::ALL {
-                let at = |path: String| seated().filter(|((called, _), _)| *called == path).count();
-                assert_eq!([WantResults::path(class), WantShares::path(class)].map(at), [1, 4]);
-            }
+            let at = |path: &str| seated().filter(|((called, _), _)| called == path).count();
+            assert_eq!(
+                (Class::ALL.map(|class| at(&WantResults::path(class))), at("/v1/shares")),
+                ([1; 3], 12)
+            );
         }
         switch.change(|conduct| conduct.pester = false);
         for (_, call) in &mut open {

@@ -57,7 +57,7 @@ async fn a_read_that_a_funding_gives_up_is_a_violation_only_if_the_network_never
     let clerk = Clerk::of(&ctx, &fixtures, 0, runs, 1);
     let firm = Firm::open(clerk.clone(), fixtures.apps.payrolls[0]).await.unwrap();
     let treasury = [firm.summary().await.unwrap().treasury];
-    let give_up = || assert!(clerk.open(clerk.sender(), &treasury, Opening::Limbs).now_or_never().is_none());
+    let give_up = || assert!(clerk.open(clerk.sender(), &treasury, Opening::Values).now_or_never().is_none());
 
     give_up();
     until(|| ctx.is_load_over()).await;

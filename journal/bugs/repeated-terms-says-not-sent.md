@@ -1,0 +1,11 @@
+# repeated-terms-says-not-sent: under a second approver, a repeated `terms` that had taken effect said "not sent"
+
+**State:** fixed
+
+**Found by.** [An independent test of wallets and spares](../checks-of-wallets-and-witnesses.md).
+
+**Cause.** Setting terms has steps however often it is prepared, so a spent proposal was replaced by a new one.
+
+**Fix.** If the proposal was sent whole, is for this very job, and all that it set still holds, the job is done. The same goes for the name, the rates and the payees.
+
+**Test.** `terms_that_their_proposal_has_set_are_done_while_they_hold`.

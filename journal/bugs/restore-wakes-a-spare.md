@@ -1,0 +1,22 @@
+# restore-wakes-a-spare: a spare that was replaced after the backup took the firm
+
+**State:** fixed
+
+**Found by.** [An independent test of wallets and spares](../checks-of-wallets-and-witnesses.md). Workers' spares had the same fault.
+
+**Cause.** A restore takes all state back, and a spare acts alone and at once.
+
+**Fix.** Each naming keeps `Restores.mark()`. A spare with an older mark only announces its takeover, and may take over 35 days later, unless its owner's key was used meanwhile. A new pay run counts for both officers, since it takes both their keys. For a worker it is the token's `activeAt` and the relay nonce. So an owner who just goes on as usual loses nothing, and the delay outlasts a monthly payday. Commands and pages ask the owner to name its spare again.
+
+| Rejected | Why |
+|---|---|
+| Voiding every spare at a restore | Somebody whose key is lost could never name one again. |
+| A delay with only a warning | A script reads no warnings, so the firm would still be lost by default. |
+| A delay for every takeover | A thief of the key would always win the race, and a lost key would miss a payday. |
+| Counting any change of terms as a sign of life | The other officer could then block a true spare for ever. |
+
+A worker's change of reader sends the present spare along unread. So only a change of spare counts as a new naming, and the client removes the spare before it names the same one again.
+
+What is left: an owner who is idle for 35 days after a restore cannot be told from one whose key is lost. In a firm without a token, a worker who only reads payslips is idle, and has only the warning.
+
+**Test.** `Revivals.t.sol`, and `a_spare_from_before_only_announces_its_takeover_unless_its_owner_names_it_again`.
