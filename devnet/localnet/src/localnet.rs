@@ -109,7 +109,13 @@ impl Localnet {
         members().try_for_each(|node| launch::configure(plan, node, &network))?;
         let create_token = async {
             let Some(dollars) = plan.test_dollars(&network.contracts) else { return Ok(()) };
-            let created = tokio::time::timeout(PATIENCE, dollars.create(&funder)).await;
+            let created = async {
+                while release::awaits_operators(&rpc, &network).await.unwrap_or(true) {
+                    tokio::time::sleep(POLL).await;
+                }
+                dollars.create(&funder).await
+            };
+            let created = tokio::time::timeout(PATIENCE, created).await;
             created.context("the test dollars have not become final")?.context("cannot create test dollars")
         };
         let started = async {

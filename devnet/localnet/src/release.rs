@@ -49,6 +49,20 @@ pub async fn is_running(rpc: &Rpc, network: &Network, factory: Address) -> Resul
 
 /// Whether the final block runs this program's code, whichever factory created it, and has any second executor.
 pub async fn runs_own_code(rpc: &Rpc, network: &Network) -> Result<bool, RpcError> {
+    Ok(has_own_modules(rpc, network).await? && !lacks_second_executor(rpc, network).await?)
+}
+
+/// Whether this program's code is released, but no firm or token can be made until the operators follow its executor.
+pub(crate) async fn awaits_operators(rpc: &Rpc, network: &Network) -> Result<bool, RpcError> {
+    Ok(lacks_second_executor(rpc, network).await? && has_own_modules(rpc, network).await?)
+}
+
+async fn lacks_second_executor(rpc: &Rpc, network: &Network) -> Result<bool, RpcError> {
+    let Some(second) = network.contracts.second else { return Ok(false) };
+    Ok(second != rpc.newest(&network.contracts, Tag::Finalized).await?)
+}
+
+async fn has_own_modules(rpc: &Rpc, network: &Network) -> Result<bool, RpcError> {
     for Released { name, modules } in Platform::release(Address::ZERO) {
         let entry = codeOfCall { name: code_name(name) };
         let mut address = rpc.call(network.contracts.releases, &entry, Tag::Finalized).await?;
@@ -58,6 +72,5 @@ pub async fn runs_own_code(rpc: &Rpc, network: &Network) -> Result<bool, RpcErro
             address = Address::from_word(next.first().copied().unwrap_or_default());
         }
     }
-    let newest = rpc.newest(&network.contracts, Tag::Finalized).await?;
-    Ok(network.contracts.second.is_none_or(|second| second == newest))
+    Ok(true)
 }

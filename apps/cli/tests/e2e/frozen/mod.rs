@@ -251,6 +251,21 @@ async fn a_released_network_with_three_ledger_nodes_opens_whole_and_only_a_lost_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_released_network_gets_its_token_though_its_operators_start_late() {
+    let thawed = Thawed::unpack("one-ledger");
+    let binary = thawed.dir().join("late-operators");
+    fs::write(&binary, format!("#!/bin/sh\n[ \"$1\" != operator ] || sleep 5\nexec '{BINARY}' \"$@\"\n"))
+        .unwrap();
+    assert!(Command::new("chmod").arg("+x").arg(&binary).status().unwrap().success());
+    let registrar = Registrar::OnRequest;
+    let options = Options { binary, registrar, block_ms: 100, test_dollars: true, ..Options::default() };
+    let net = Plan::new(thawed.dir().join(".veilpay"), options).unwrap().start().await.unwrap();
+    assert!(net.runs_own_code().await.unwrap());
+    let client = Client::connect(net.network().as_ref().clone()).await.unwrap();
+    veilpay_token::Token::open(&client, net.network().token.unwrap()).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_network_that_is_restored_to_before_its_upgrade_is_upgraded_again() {
     let thawed = Thawed::unpack("three-ledgers");
     let (dir, folder) = (thawed.dir(), thawed.dir().join(".veilpay"));
