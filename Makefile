@@ -57,7 +57,7 @@ bench-pages: programs pages tools
 mutants:
 	testing/mutants/run.sh
 
-# The independent review's fault test: about seven minutes for each seed in SEED. See docs/audit.md.
+# The independent review's fault test: about seven minutes for each seed in SEED. See docs/faults.md.
 audit: tools node_modules/.package-lock.json
 	cargo build --locked --release -p veilpay-cli -p veilpay-harness
 	npm run build -w sdk -w testing/audit

@@ -1,4 +1,4 @@
-/** One check for each promise. Each yields its violations. docs/audit.md says which promise is which. */
+/** One check for each promise. Each yields its violations. testing/promises.md says which promise is which. */
 
 import { ristretto255 } from '@noble/curves/ed25519.js'
 import { decodeFunctionData, type Hex, hashTypedData, recoverAddress } from 'viem'
