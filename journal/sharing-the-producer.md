@@ -18,7 +18,7 @@ Only the last was built. The others were ruled out by arithmetic.
 | Run long transactions on other threads, and check what they read before including them | It would refuse nothing. But a transaction that reads the block's number is void once that block is sealed, so one that outlasts a block could still never be included. |
 | **Measure processor time, and share it fairly** | Only the producer executes, so it may give up on a transaction without anyone having to agree. |
 
-[The rules](../docs/ledger-internals.md#sharing-the-producer) follow from four observations.
+[The rules](../docs/ledger.md#sharing-the-producer) follow from four observations.
 
 - **A sender's share must be of what it uses, and not of turns.** Cost is the largest of its shares of time, gas and bytes. Logs cost 8 gas a byte, so a billion gas was 125 MB that every follower had to download.
 - **A transaction must be stoppable.** `revm` runs under our own loop, which looks at the clock every 50,000 gas and at every call. A precompile cannot be stopped, so one call gets at most a million gas.

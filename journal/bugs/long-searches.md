@@ -10,7 +10,7 @@ The SDK gives up after 10 s, and the Rust client after 15 s. The pages list pays
 
 **Fix.** Searches and long calls each have one thread more than an address may take.
 
-**Cost.** Two more threads, which add 1 GiB to [the most that callers can make the ledger hold](../../docs/ledger-internals.md#memory).
+**Cost.** Two more threads, which add 1 GiB to [the most that callers can make the ledger hold](../../docs/ledger.md#memory).
 Someone with a second address can still take that thread, and a caller at the stranger's own address [still waits behind it](same-address-flood.md).
 
 **Test.** `a_caller_whose_long_work_never_ends_leaves_a_thread_for_others`, in `devnet/ledger/src/lanes.rs`, failed before and passes. The first case, run again on a debug build: the search took 25 ms.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Makes up an old ledger, and times its start, its speed and an empty replica. See docs/ledger-internals.md.
+# Makes up an old ledger, and times its start, its speed and an empty replica. See docs/ledger.md.
 # Usage: age.sh make DIR IDLE_BLOCKS SLOTS, and then age.sh measure DIR. Each idle block takes a sync, so make it in memory.
 set -euo pipefail
 

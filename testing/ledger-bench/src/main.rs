@@ -1,4 +1,4 @@
-//! Measures a ledger alone, with first payments of the shipped payroll. `docs/ledger-internals.md` says how to read the report.
+//! Measures a ledger alone, with first payments of the shipped payroll. `docs/ledger.md` says how to run it.
 //!
 //! Inputs are noise of the real size, which a ledger cannot tell from ciphertexts. No operator runs.
 
