@@ -44,8 +44,21 @@ The busy cores of one machine, with its tunnel, in that second run. An old value
 - **Key nodes have the least slack,** and their machines cannot be larger. The table leaves out that operators now list fewer votes in large blocks.
 - `payday-x5` has half the slots, a tenth of the flood and no statements, and gets machines of half the size. Neither layout has been run.
 
-The same samples give [each role's distance from its roofline](../docs/capacity.md#distance-from-the-roofline), from its process's time. The rooflines are those of [reads](lists-and-paths.md) and [operators](operator-tasks.md).
+The same samples give each role's distance from its roofline, from its process's time. The rooflines are those of [reads](lists-and-paths.md) and [operators](operator-tasks.md).
 The ledger's is rougher: a payment's 24,000 instructions at four cycles each, and the 64 us that its hashes took in the first release.
+A roofline is an estimate of the least that the work could cost one Zen 5 core with AVX-512 IFMA: the arithmetic, hashes and system calls that it needs, at the core's measured rates.
+All figures are microseconds of a process's time.
+
+| Role | For one | Roofline | Measured | Times the roofline |
+|---|---|---|---|---|
+| An operator, beside its pad | Operation | 31 | 51 | 1.6 |
+| All operators | Old value | 15 | 46 | 3 |
+| One key node | Old value | 29 | 140 | 5 |
+| The Rust reader | Old value | 130 | 620 | 5 |
+| The ledger's leader | Payment | 90 | 600 | 7 |
+| All gateways | Old value | 15 | 570 | 38 |
+
+The operators' rows are from `make bench-operator`. The others are from the samples of `national` before its reads fell behind, and for the ledger at its peak.
 
 ## Why it was a bottleneck in the third run
 
