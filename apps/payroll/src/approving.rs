@@ -20,7 +20,8 @@ pub fn approve(
     let expires_at = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() + Proposal::VALID_S;
     let approval = Approval::new(steps, terms_version, expires_at);
     let signature = employer.sign(approval.message(&network_of(network), firm).digest).0.into();
-    let transaction =
-        |(data, gas): (Bytes, Option<u64>)| gas.into_iter().fold(Tx::raw(firm, data).known_widths(), Tx::gas);
+    let transaction = |(data, gas): (Bytes, Option<u64>)| {
+        gas.into_iter().fold(Tx::raw(firm, data).known_widths().pipelined(), Tx::gas)
+    };
     approval.transactions([signature, Bytes::new()]).map(transaction).collect()
 }

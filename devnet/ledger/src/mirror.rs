@@ -38,9 +38,10 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const SOURCE_STALE_AFTER: Duration = Duration::from_secs(1);
 /// Longer than a replica waits for a leader.
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_FORWARDED_CALLS: usize = 64;
+/// Across regions a submission can take 0.4 s, so these are 640 a second.
+const MAX_FORWARDED_CALLS: usize = 256;
 /// Of those, for one address. To the source all are of one caller, so they wait behind each other there too.
-const MAX_FORWARDED_PER_CALLER: usize = 16;
+const MAX_FORWARDED_PER_CALLER: usize = 64;
 const MAX_REPLY_BYTES: usize = 1 << 30;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const WARN_EVERY: Duration = Duration::from_secs(10);

@@ -35,7 +35,7 @@ use crate::{
     relayed::{self, Employee},
 };
 
-/// Enough batches for 1,000 payments in one block, and few enough not to crowd the ledger's pool.
+/// Enough batches for 1,000 payments in one block, and few enough not to crowd the ledger's pool, even behind a gap.
 const TRANSACTIONS_IN_POOL: usize = 32;
 /// Added to an estimate, since an advance may settle first. A dismissal or a new limit then runs more programs.
 const SPARE_GAS: u64 = 500_000;
@@ -409,8 +409,9 @@ fn readers_of(
     }
 }
 
+/// One at a time, a firm in another region than the ledger's leader would send three batches a second.
 fn call_to(to: Address, data: Bytes) -> Tx {
-    Tx::raw(to, data).known_widths().spare_gas(SPARE_GAS)
+    Tx::raw(to, data).known_widths().spare_gas(SPARE_GAS).pipelined()
 }
 
 /// What payroll's client needs to know of a network.

@@ -87,7 +87,7 @@ impl Tx {
 
     // Off by default. Gain: one account sends up to 64 transactions in a round trip, where one each made 55 a second
     // through a mirror. Why off: they may arrive out of order, and some chains keep few behind a gap. Turn on: for
-    // thousands from one account. See journal/a-benchmark-for-the-whole-payday.md.
+    // more than a few from one account, with a bound on those in flight. See journal/a-benchmark-for-the-whole-payday.md.
     /// Lets the account's next transaction leave before this one's broadcast is answered. A probe never does.
     pub fn pipelined(self) -> Self {
         Self { is_pipelined: true, ..self }

@@ -41,8 +41,8 @@ const OVERDUE: Duration = Duration::from_millis(200);
 const HEARTBEAT_PATIENCE: Duration = Duration::from_millis(3 * super::ELECTION_TIMEOUT_MS.1);
 /// An entry that is half across is kept for so long while its link is down.
 const RESUME_WITHIN: Duration = Duration::from_secs(30);
-/// Of each kind that clients cause.
-const MAX_CALLS_IN_FLIGHT: usize = 64;
+/// Of each kind that clients cause. Across regions a submission can take 0.4 s, so these are 640 a second.
+const MAX_CALLS_IN_FLIGHT: usize = 256;
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
