@@ -29,7 +29,7 @@ use crate::behaviour::{Signer, slow};
 use crate::conduct::Switch;
 use crate::front::{self, Guard, Notebook};
 use crate::relay::{self, ANY_PORT, Link, address_of};
-use crate::rig::{Threads, has_front, is_hostile, loses_packets};
+use crate::rig::{Threads, is_hostile, loses_packets};
 use crate::saboteur::order_reorganization;
 use crate::schedule::{Change, timelines};
 use crate::{Injected, InjectionLog, RigAsks, leader};
@@ -65,8 +65,8 @@ struct Node {
 pub struct Supervisor {
     scenario: Scenario,
     replicas: Vec<String>,
-    /// Whether honest operators and key nodes have fronts too.
-    records_all: bool,
+    /// These have fronts even if they are honest.
+    recorded: Vec<NodeId>,
     notebook: Notebook,
     switches: Mutex<BTreeMap<NodeId, Switch>>,
     nodes: Mutex<BTreeMap<NodeId, Node>>,
@@ -86,7 +86,7 @@ impl Supervisor {
     pub fn new(
         scenario: Scenario,
         replicas: Vec<String>,
-        records_all: bool,
+        recorded: Vec<NodeId>,
         recorder: Recorder,
     ) -> Result<Self> {
         let (threads, proxies) = Threads::for_proxies()?;
@@ -95,7 +95,7 @@ impl Supervisor {
             notebook: Notebook::open(recorder, Rpc::new(replicas.join(","))?, CLOCK_ERROR_MS),
             scenario,
             replicas,
-            records_all,
+            recorded,
             switches: Mutex::default(),
             nodes: Mutex::default(),
             group: ProcessGroup::new()?,
@@ -118,9 +118,7 @@ impl Supervisor {
     ) -> Result<SocketAddr> {
         let (kinds, switch) = (self.faults_of(id), self.switch(id));
         let (mut listen, mut inner) = (public, private);
-        if let Some(signer) =
-            signer.filter(|_| if self.records_all { has_front(id, &kinds) } else { is_hostile(&kinds) })
-        {
+        if let Some(signer) = signer.filter(|_| self.recorded.contains(&id) || is_hostile(&kinds)) {
             if kinds.contains(&FaultKind::Pester) {
                 self.start_pesterer(id, signer.clone());
             }

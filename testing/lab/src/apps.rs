@@ -111,7 +111,7 @@ pub fn call(firm: Address, call: &impl SolCall) -> Tx {
 
 pub fn raw_call(firm: Address, data: Bytes) -> Tx {
     let gas = CALL_GAS + GAS_PER_BYTE * data.len() as u64;
-    Tx::raw(firm, data).gas(gas).known_widths()
+    Tx::raw(firm, data).gas(gas).known_widths().pipelined()
 }
 
 pub fn event<E: SolEvent>(log: &Log) -> Option<E> {

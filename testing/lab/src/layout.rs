@@ -2,9 +2,11 @@
 
 use std::{fs, path::Path};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use veilpay_scenario::{Fault, GATEWAYS, KEY_NODES, OPERATORS, REGIONS, Role, Scenario};
+
+use crate::plan::Process;
 
 pub const WITNESSES: usize = 3;
 
@@ -20,20 +22,30 @@ pub struct Layout {
     // on: for a run that is to check promises 2 and 3 at the nodes too. See journal/a-benchmark-for-the-whole-payday.md.
     /// Record the votes for one handle, and the shares for one request, in so many. A power of two.
     pub record_one_in: Option<u32>,
+    /// Record only these nodes, and the spares. The others then have no front to slow them.
+    pub record_only: Option<Seats>,
     /// Played on top of the scenario's own.
     #[serde(rename = "fault")]
     pub faults: Vec<Fault>,
 }
 
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Seats {
+    operators: Vec<usize>,
+    key_nodes: Vec<usize>,
+}
+
 impl Default for Layout {
     fn default() -> Self {
-        let (machines, record_one_in, faults) = Default::default();
+        let (machines, record_one_in, record_only, faults) = Default::default();
         Self {
             machines,
             operators: OPERATORS,
             key_nodes: KEY_NODES,
             gateways: GATEWAYS,
             record_one_in,
+            record_only,
             faults,
         }
     }
@@ -43,6 +55,29 @@ impl Layout {
     pub fn read(file: &Path) -> Result<Self> {
         let read = || anyhow::Ok(toml::from_str(&fs::read_to_string(file)?)?);
         read().with_context(|| format!("{} is not a layout", file.display()))
+    }
+
+    /// The names of the nodes whose votes or shares are recorded even without a fault.
+    pub fn recorded(&self, processes: &[Process]) -> Result<Vec<String>> {
+        let only = self.record_only.as_ref();
+        if let Some(Seats { operators, key_nodes }) = only {
+            ensure!(self.record_one_in.is_some(), "`record_only` needs `record_one_in`");
+            ensure!(
+                operators.iter().all(|&it| it < self.operators)
+                    && key_nodes.iter().all(|&it| it < self.key_nodes),
+                "`record_only` names a node that the layout lacks"
+            );
+        }
+        let is_recorded = |process: &&Process| match process.service {
+            _ if self.record_one_in.is_none() => false,
+            Service::Operator | Service::FaultyOperator => {
+                only.is_none_or(|it| it.operators.contains(&process.index))
+            }
+            Service::Key => only.is_none_or(|it| it.key_nodes.contains(&process.index)),
+            // The checker lets a seat's first holder vote unseen, but not a spare.
+            service => service == Service::Spare,
+        };
+        Ok(processes.iter().filter(is_recorded).map(Process::name).collect())
     }
 
     /// A machine for each node, and one for the people of each region. Every vote and share is recorded.

@@ -48,8 +48,8 @@ pub struct Plan {
     pub commit: String,
     pub machines: Vec<Machine>,
     pub processes: Vec<Process>,
-    /// Whether honest operators and key nodes have fronts.
-    pub records_all: bool,
+    /// The operators and key nodes that have a front even without a fault, by name.
+    pub recorded: Vec<String>,
     pub sample: Sample,
     /// Each machine serves its records here, and its processes' ports follow.
     pub first_port: u16,
@@ -138,7 +138,7 @@ impl Plan {
             commit: commit::current(),
             machines: machines.collect(),
             processes: Vec::new(),
-            records_all: layout.record_one_in.is_some(),
+            recorded: Vec::new(),
             sample: sample.context("`record_one_in` must be a power of two")?,
             first_port,
             emulation: None,
@@ -184,6 +184,7 @@ impl Plan {
         let beside_its_operator = |worker| Regions::of(*honest.iter().cycle().nth(worker).unwrap_or(&0));
         plan.one_on_each(Service::ComputeWorker, hosts_of(Service::ComputeWorker), beside_its_operator)?;
         plan.processes.sort_by_key(|process| process.index);
+        plan.recorded = layout.recorded(&plan.processes)?;
         plan.check().map(|()| plan)
     }
 
@@ -308,6 +309,14 @@ impl Plan {
     pub fn nodes(&self, role: Role) -> impl Iterator<Item = &Process> {
         let seated = self.processes.iter().filter(|process| process.service != Service::Spare);
         seated.filter(move |process| process.node().is_some_and(|id| id.role == role))
+    }
+
+    pub fn recorded_nodes(&self) -> Vec<NodeId> {
+        self.processes
+            .iter()
+            .filter(|it| self.recorded.contains(&it.name()))
+            .filter_map(Process::node)
+            .collect()
     }
 
     pub fn region_of(&self, host: &str) -> Option<usize> {

@@ -107,7 +107,7 @@ impl Target {
     ) -> Result<Self> {
         let identities =
             |role| plan.nodes(role).map(|node| plan.identity(&node.name())).collect::<Result<Vec<_>>>();
-        let bad_gateway = identities(Role::Gateway)?.pop().filter(|_| plan.records_all);
+        let bad_gateway = identities(Role::Gateway)?.pop().filter(|_| !plan.recorded.is_empty());
         Ok(Self {
             spares: plan.spares()?.iter().map(|spare| spare.address).collect(),
             witness: Some(plan.witness(network.clone(), recorder)?),

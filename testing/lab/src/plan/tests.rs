@@ -43,6 +43,15 @@ fn every_shipped_layout_gives_each_node_of_its_scenario_a_machine() {
 }
 
 #[test]
+fn only_the_nodes_that_a_layout_names_are_recorded_and_its_spares() {
+    let mut recorded = shipped("national-far.toml").recorded_nodes();
+    recorded.sort();
+    let keys = [0, 7].map(|index| NodeId { role: Role::Key, index });
+    assert_eq!(recorded, [&[1, 8, 15, 20, 21, 22].map(NodeId::operator)[..], &keys].concat());
+    assert_eq!(shipped("payday-full.toml").recorded.len(), 20 + 13);
+}
+
+#[test]
 fn replicas_mirrors_and_gateways_each_get_an_equal_part_of_their_callers() {
     let folder = tempfile::tempdir().unwrap();
     let plan = shipped("national.toml").save(&folder.path().join("plan")).unwrap();

@@ -98,7 +98,7 @@ impl Machine {
         let supervisor = Supervisor::new(
             plan.scenario.clone(),
             plan.replica_urls(),
-            plan.records_all,
+            plan.recorded_nodes(),
             recorder.sampling(plan.sample),
         )?;
         let probes = Probes::start(&plan, host)?;
@@ -184,6 +184,7 @@ impl Machine {
     async fn play_faults(&self) -> Result<Finished> {
         let (lead, supervisor) = (self.remotes.lead(), &self.nodes.supervisor);
         lead.reached::<()>(Milestone::Accepted).await?;
+        OptionFuture::from(self.probes.as_ref().map(Probes::check_again)).await.transpose()?;
         supervisor.set_padded(true)?;
         supervisor.copy_disks().await?;
         self.records.note(Milestone::Armed, &())?;
@@ -288,7 +289,7 @@ impl Machine {
             began: self.began,
         };
         let sampled = match self.plan.sample.count() {
-            _ if !self.plan.records_all => {
+            _ if self.plan.recorded.is_empty() => {
                 Some("the votes and shares of honest nodes were not recorded".into())
             }
             1 => None,

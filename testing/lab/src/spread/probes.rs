@@ -22,6 +22,8 @@ use crate::{
 const EVERY: Duration = Duration::from_millis(200);
 /// The machines of a run start within this time of each other.
 const PATIENCE: Duration = Duration::from_secs(120);
+/// Whoever has lifted the delay for set-up must notice that it is over.
+const PATIENCE_AFTER_SET_UP: Duration = Duration::from_secs(600);
 /// A probe that is later than its round trip by this much is lost.
 const GRACE: Duration = Duration::from_secs(1);
 const PING: u8 = 0;
@@ -85,9 +87,22 @@ impl Probes {
         Ok(())
     }
 
+    /// Set-up is untimed, so the links may be quicker meanwhile. Returns once they are the scenario's again.
+    pub async fn check_again(&self) -> Result<()> {
+        let began = Instant::now();
+        loop {
+            self.forget();
+            match self.check().await {
+                Err(error) if began.elapsed() < PATIENCE_AFTER_SET_UP => eprintln!("waiting: {error:#}"),
+                outcome => return outcome,
+            }
+            sleep(GRACE).await;
+        }
+    }
+
     /// Forgets the earlier probes, and sends new ones at a steady pace. It never returns.
     pub async fn measure(&self) {
-        *self.shared.measured.lock() = (self.shared.origin.elapsed(), Default::default());
+        self.forget();
         let mut ticks = interval(EVERY);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         loop {
@@ -101,6 +116,10 @@ impl Probes {
         let longest_ms = self.regions.round_trip_ms.into_iter().fold(0.0, f64::max);
         sleep(Duration::from_secs_f64(longest_ms / 1e3) + GRACE).await;
         std::mem::take(&mut self.shared.measured.lock().1)
+    }
+
+    fn forget(&self) {
+        *self.shared.measured.lock() = (self.shared.origin.elapsed(), Default::default());
     }
 
     fn send(&self) {
