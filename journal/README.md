@@ -3,6 +3,8 @@
 One entry for each key decision: the problem, the options with their numbers, and what we guessed wrong. An entry tells how things stood on its date.
 [The docs](../docs/architecture.md) tell how they stand now.
 
+Tables, permits, spares and rosters reached this repository as one commit, `6bae5224`, since their own history was lost. The entries on them name steps of that history, such as `bca0601b` and `e6b84b8e`, which git does not have.
+
 ## Bugs
 
 Independent reviews of b897c52 found the first 84, and later tests the rest. The numbers are those of [the promises](../docs/promises.md).
