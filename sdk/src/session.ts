@@ -96,7 +96,8 @@ export class DecryptSession {
     const { way, read } = this.query
     if ('request' in way) return gateway.decrypt({ ask: { ledger: way.request }, skip, hedge })
     const { outbox, signed: permit, tickets } = way.permit
-    return outbox.decrypt(gateway, { permit, ticket: at(tickets, index), skip, hedge }, read)
+    const terms = { permit, ticket: at(tickets, index), skip, hedge }
+    return outbox.decrypt(gateway, terms, read, this.options.priority)
   }
 
   async #ask(call: Call, asking: Asking, asked: Asked) {

@@ -81,6 +81,17 @@ test('many reads share calls, each has its own outcome, and a call ends with its
   await expect.poll(() => open).toBe(0)
 })
 
+test('an urgent value has a call of its own, however many reads are open', async () => {
+  const sizes: number[] = []
+  const url = await serve(async (request, response) => {
+    sizes.push(((await json(request)) as Json).ask.direct.reads.length)
+    response.end()
+  })
+  const [outbox, gateway] = [new Outbox(), new Gateway(url, new AbortController().signal)]
+  await Promise.all(times(20, (i) => outbox.decrypt(gateway, TERMS, readOf(i), 'urgent').next()))
+  expect(sizes).toEqual(times(20, () => 1))
+})
+
 test('a call that fails ends each of its reads', async () => {
   const url = await serve((_, response) => response.writeHead(503, { 'retry-after': '7' }).end())
   const [outbox, gateway] = [new Outbox(), new Gateway(url, new AbortController().signal)]

@@ -19,7 +19,7 @@ use crate::query::{Query, Way};
 
 /// Far more than a read has stages and answers. Each line can cost its reader a verification.
 const MAX_LINES: usize = 64;
-/// While a session has no more reads than this open at gateways, each goes at once. So a payslip waits for no other.
+/// While a session has no more reads than this open at gateways, each goes at once.
 const READS_ALONE: usize = 8;
 /// How long a further read waits for others to share its call.
 const GATHERING: Duration = Duration::from_millis(2);
@@ -32,6 +32,8 @@ pub(crate) struct Terms {
     pub gateway: usize,
     pub skip: Vec<u8>,
     pub hedge: u8,
+    /// The read is not for a payment that has just been made.
+    pub can_wait: bool,
 }
 
 type Lines = mpsc::Sender<Result<DecryptLine, Problem>>;
@@ -53,18 +55,20 @@ pub(crate) struct Updates {
 }
 
 enum Source {
-    Alone(Box<Reply>),
+    Alone(Reply),
     Shared(mpsc::Receiver<Result<DecryptLine, Problem>>),
 }
 
 impl Updates {
     pub fn open(route: Route, query: &Query, terms: Terms) -> Self {
-        let alone = |ask, terms: Terms| Source::Alone(Box::new(route.decrypt(&terms.call(ask))));
+        let alone = |ask, terms: Terms| Source::Alone(terms.call(&route, ask));
         let (source, open) = match &query.way {
             Way::Ledger(signed) => (alone(Ask::Ledger(SignedRequest::clone(signed)), terms), None),
             Way::Direct(session) => {
                 let (open, read) = (session.outbox.open.clone(), query.read.clone());
-                let source = if Arc::strong_count(&open) <= 1 + READS_ALONE {
+                // A gateway lets a payslip pass only in a call of its own.
+                let may_be_payslip = !terms.can_wait && read.handles.len() == 1;
+                let source = if may_be_payslip || Arc::strong_count(&open) <= 1 + READS_ALONE {
                     alone(session.ask(terms.gateway, vec![read]), terms)
                 } else {
                     share_a_call(route, session, read, terms)
@@ -96,8 +100,8 @@ impl Updates {
 }
 
 impl Terms {
-    fn call(self, ask: Ask) -> DecryptCall {
-        DecryptCall { ask, skip: self.skip, hedge: self.hedge }
+    fn call(self, route: &Route, ask: Ask) -> Reply {
+        route.decrypt(&DecryptCall { ask, skip: self.skip, hedge: self.hedge }, self.can_wait)
     }
 }
 
@@ -118,7 +122,7 @@ async fn send_gathered(route: Route, session: Arc<ReadSession>, terms: Terms) {
     while !members.is_empty() {
         let count = fitting(members.iter().map(|(read, _)| read));
         let (reads, senders): (_, Vec<_>) = members.drain(..count).unzip();
-        let reply = route.decrypt(&terms.clone().call(session.ask(terms.gateway, reads)));
+        let reply = terms.clone().call(&route, session.ask(terms.gateway, reads));
         tokio::spawn(async move {
             let outcome = tokio::select! {
                 outcome = hand_out(reply, &senders) => outcome,

@@ -2,21 +2,33 @@
 //!
 //! A connection starts its calls one at a time, and all of them share its window. So a client with very many calls
 //! would queue them where neither it nor the gateway can tell a payslip from the rest, and needs more connections.
+//!
+//! A gateway pays for each call that it receives, even one that is given up. So calls that can wait do that here, while
+//! it has many that it has not taken on.
 
 use std::ops::Deref;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use veilpay_transport::http;
+use veilpay_transport::window::{Order, Window};
 
 /// Each takes 1,024 calls. Further ones wait inside the HTTP library.
 const MAX_CONNECTIONS: usize = 256;
 
 /// There are about as many connections as each has calls: one for a person, and 100 for 10,000 calls.
-#[derive(Default)]
 pub(crate) struct Connections {
     connector: http::Connector,
     open: Mutex<Vec<Open>>,
+    /// For first calls, and for copies.
+    windows: [Window; 2],
+}
+
+impl Default for Connections {
+    fn default() -> Self {
+        let windows = [Order::OldestFirst, Order::NewestFirst].map(Window::new);
+        Self { connector: http::Connector::default(), open: Mutex::default(), windows }
+    }
 }
 
 struct Open {
@@ -32,6 +44,10 @@ pub(crate) struct Connection {
 }
 
 impl Connections {
+    pub fn window(&self, is_copy: bool) -> &Window {
+        &self.windows[usize::from(is_copy)]
+    }
+
     pub fn least_busy(self: &Arc<Self>) -> Connection {
         let mut all = self.open.lock();
         let count = all.len();

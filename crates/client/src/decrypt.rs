@@ -194,7 +194,8 @@ impl Decrypt {
     // application knows the block. Turn on: whenever a value may be asked for before its grant is final. See
     // journal/lists-and-paths.md.
     /// `finality` ends when the grant is final, as [`Client::until_final`] does. No answer can exist before that, so
-    /// only one gateway is troubled until then, and no denial is believed.
+    /// only one gateway is troubled until then, and no denial is believed. Such a read also never waits behind this
+    /// client's others, so give it for every payslip.
     pub fn final_after(self, finality: impl Future<Output = ()> + Send + 'static) -> Self {
         Self { finality: Some(finality.boxed().shared()), ..self }
     }

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use alloy_primitives::bytes::Bytes;
+use futures::future::{BoxFuture, FutureExt};
 use parking_lot::Mutex;
 use reqwest::header::{ACCEPT, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
 use reqwest::{Client, RequestBuilder, Response};
@@ -183,37 +184,44 @@ pub(crate) struct Route(Arc<Gateway>);
 
 impl Route {
     /// It has no time-out. A connection that dies in silence is found by its pings.
-    pub fn decrypt(&self, call: &DecryptCall) -> Reply {
-        let connection = self.0.connections.least_busy();
-        let request = Some((format!("{}{DECRYPT_PATH}", self.0.url), wire::encode(call).into()));
-        Reply { request, response: None, frames: FrameReader::default(), connection }
+    pub fn decrypt(&self, call: &DecryptCall, can_wait: bool) -> Reply {
+        let (gateway, is_copy, call) = (self.0.clone(), call.hedge > 0, Bytes::from(wire::encode(call)));
+        let begin = async move {
+            let _place =
+                if can_wait { Some(gateway.connections.window(is_copy).enter().await) } else { None };
+            let (connection, url) =
+                (gateway.connections.least_busy(), format!("{}{DECRYPT_PATH}", gateway.url));
+            let binary = || HeaderValue::from_static(BINARY);
+            let post = |client: &Client| {
+                client.post(&url).header(CONTENT_TYPE, binary()).header(ACCEPT, binary()).body(call.clone())
+            };
+            Ok((Box::pin(send(&connection, post)).await?, connection))
+        };
+        Reply { begin: Some(begin.boxed()), begun: None, frames: FrameReader::default() }
     }
 }
 
 /// The lines of a reply to a [`DecryptCall`]. Dropping it hangs up.
 pub(crate) struct Reply {
     /// Until it is sent.
-    request: Option<(String, Bytes)>,
-    response: Option<Response>,
+    begin: Option<BoxFuture<'static, Result<Begun, Problem>>>,
+    begun: Option<Box<Begun>>,
     frames: FrameReader,
-    connection: Connection,
 }
+
+type Begun = (Response, Connection);
 
 impl Reply {
     /// `None` at the reply's end.
     pub async fn next(&mut self) -> Result<Option<DecryptLine>, Problem> {
-        if let Some((url, call)) = self.request.take() {
-            let binary = || HeaderValue::from_static(BINARY);
-            let post = |client: &Client| {
-                client.post(&url).header(CONTENT_TYPE, binary()).header(ACCEPT, binary()).body(call.clone())
-            };
-            self.response = Some(Box::pin(send(&self.connection, post)).await?);
+        if let Some(begin) = self.begin.take() {
+            self.begun = Some(Box::new(begin.await?));
         }
-        let Some(response) = &mut self.response else { return Ok(None) };
+        let Some((response, connection)) = self.begun.as_deref_mut() else { return Ok(None) };
         loop {
             if let Some(line) = self.frames.next_line().map_err(unavailable)? {
                 if matches!(&line, DecryptLine::Update(update) if !update.answers.is_empty()) {
-                    self.connection.keep();
+                    connection.keep();
                 }
                 return Ok(Some(line));
             }

@@ -177,7 +177,8 @@ impl<'a> Race<'a> {
             self.pause(rank, None);
             return self.hedge.on_stage(rank, Stage::TooFewKeyNodes);
         };
-        let terms = Terms { gateway: *gateway, skip: skipped.to_vec(), hedge };
+        let terms =
+            Terms { gateway: *gateway, skip: skipped.to_vec(), hedge, can_wait: self.finality.is_none() };
         let updates = Updates::open(client.shared.gateways.route(*gateway), query, terms);
         let next = move |open: Option<Updates>| async move {
             let mut updates = open?;

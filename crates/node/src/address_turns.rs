@@ -7,9 +7,8 @@
 //!
 //! An address may be a whole office, so its connections wait in separate [`Line`]s, by what they have done so far.
 //!
-//! Reading a call costs a good part of answering it, and a TLS handshake more than that. So while the routes have a
-//! backlog, the server **stops reading** its heavy connections, and begins no handshake. Their calls wait in sockets,
-//! at no cost, where a refusal would only bring them back.
+//! Every connection is always read, since nobody can tell what waits in one. But a TLS handshake costs more than
+//! answering a call, so those are slowed while the routes have a backlog.
 
 use std::{
     future::poll_fn,
@@ -32,18 +31,14 @@ use tokio::{
     io::Interest,
     net::TcpStream,
     sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
-    time::{sleep, timeout},
+    time::sleep,
 };
 
 use crate::{KeyedSemaphore, Meter, caller_at};
 
 /// A person's connection makes no more calls than these, and one for each second since it was opened.
 const FIRST_CALLS: u64 = 16;
-/// How often a connection that is not being read looks whether the backlog has gone.
-const RESUME_POLL: Duration = Duration::from_millis(50);
-/// It gets one read after so long all the same, so that none waits for ever.
-const LONGEST_PAUSE: Duration = Duration::from_secs(5);
-/// The same two for the handshakes that are next in line.
+/// How often, and how many times, a handshake that is next in line looks whether the backlog has gone.
 const HANDSHAKE_POLL: Duration = Duration::from_millis(1);
 const HANDSHAKE_POLLS: usize = 10;
 
@@ -121,7 +116,7 @@ impl AddressTurns {
     ) -> F::Output {
         let (opened, mut queues) = (Instant::now(), [const { None }; 3]);
         let (mut connection, woken) = (pin!(connection), Arc::new(Woken::default()));
-        let (waker, mut last_read) = (Waker::from(woken.clone()), opened);
+        let waker = Waker::from(woken.clone());
         loop {
             let line = match spawner.started() {
                 _ if meter.has_priority() => Line::Urgent,
@@ -132,23 +127,13 @@ impl AddressTurns {
                 queues[line as usize].get_or_insert_with(|| self.lines.of((caller_at(address), line)));
             let turn = Arc::new(queue.clone().acquire_owned().await.expect("it is never closed"));
             spawner.0.lock().turn = Arc::downgrade(&turn);
-            let (is_paused, is_due) =
-                (line == Line::Heavy && (self.has_backlog)(), last_read.elapsed() >= LONGEST_PAUSE);
-            last_read = if is_paused && !is_due { last_read } else { Instant::now() };
-            meter.limit_reads(is_paused.then_some(is_due.into()));
-            let polled = connection.as_mut().poll(&mut Context::from_waker(&waker));
-            meter.limit_reads(None);
-            if let Poll::Ready(outcome) = polled {
+            if let Poll::Ready(outcome) = connection.as_mut().poll(&mut Context::from_waker(&waker)) {
                 return outcome;
             }
             // Otherwise the address's connections could hand the turn to each other while the runtime hears of no other.
             tokio::task::yield_now().await;
             drop(turn);
-            if is_paused {
-                _ = timeout(RESUME_POLL, woken.0.notified()).await
-            } else {
-                woken.0.notified().await
-            }
+            woken.0.notified().await;
         }
     }
 }

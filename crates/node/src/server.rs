@@ -109,7 +109,7 @@ impl Server {
 
     /// Makes addresses take turns at being read, for a server whose routes do their work on the runtime's threads.
     /// Each address may have as many turns at once as there are threads. A caller that has used up a connection's
-    /// streams is told to open another. While it `has_backlog`, the server reads as little as it can.
+    /// streams is told to open another. While it `has_backlog`, TLS handshakes are slowed.
     pub fn with_address_turns(self, has_backlog: impl Fn() -> bool + Send + Sync + 'static) -> Self {
         Self {
             turns: Some(AddressTurns::new(Handle::current().metrics().num_workers(), has_backlog)),

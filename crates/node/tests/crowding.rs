@@ -448,24 +448,15 @@ async fn a_callers_queue_stands_in_nobody_elses_way() {
     assert_eq!(select_all(strangers).await.0.unwrap().unwrap().status(), 200);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn during_a_backlog_a_heavy_connection_is_read_only_every_few_seconds_and_a_light_one_at_once() {
-    static BACKLOG: AtomicUsize = AtomicUsize::new(0);
-    let server = Server::bind(([127, 0, 0, 1], 0).into())
-        .await
-        .unwrap()
-        .with_address_turns(|| BACKLOG.load(Ordering::SeqCst) > 0);
-    let url = format!("http://{}/", server.address());
+#[tokio::test]
+async fn during_a_backlog_even_a_heavy_connection_is_read_since_its_next_call_may_be_a_payslip() {
+    let server = Server::bind(([127, 0, 0, 1], 0).into()).await.unwrap().with_address_turns(|| true);
+    let (url, proxy) = (format!("http://{}/", server.address()), http::multiplexed_client());
     tokio::spawn(server.run(Router::new().route("/", get(async || "ok")), CancellationToken::new()));
-    let [heavy, light] = [(); 2].map(|()| http::builder().http2_prior_knowledge().build().unwrap());
-    for _ in 0..200 {
-        heavy.get(&url).send().await.unwrap();
-    }
-    BACKLOG.store(1, Ordering::SeqCst);
-    // A read that was under way must have ended.
-    sleep(Duration::from_millis(200)).await;
-    let mut unread = Box::pin(heavy.get(&url).send());
-    assert!(timeout(Duration::from_secs(2), &mut unread).await.is_err(), "it was read at once");
-    assert!(timeout(PATIENCE, light.get(&url).send()).await.unwrap().is_ok());
-    assert!(timeout(PATIENCE, unread).await.unwrap().is_ok());
+    let calls = async {
+        for _ in 0..500 {
+            proxy.get(&url).send().await.unwrap();
+        }
+    };
+    timeout(PATIENCE, calls).await.expect("the server has stopped reading");
 }

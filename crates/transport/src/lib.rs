@@ -6,3 +6,4 @@ pub mod endpoints;
 pub mod http;
 pub mod tls;
 pub mod websocket;
+pub mod window;

@@ -36,8 +36,8 @@ const BACKLOG: usize = 128;
 /// A turn lasts one round of the runtime's queue, however many calls are received in that. With one for each thread, a
 /// crowd left serving almost no time. These put about 3 ms of work ahead of a payslip.
 const TURNS_PER_THREAD: usize = 32;
-/// For each thread, this is about a tenth of a second of work. With more at the gate, the server stops reading.
-const READING_BACKLOG: usize = 1_024;
+/// For each thread, this is about a tenth of a second of work. With more at the gate, TLS handshakes are slowed.
+const HANDSHAKE_BACKLOG: usize = 1_024;
 
 /// Runs a gateway until shutdown.
 pub async fn run(ctx: Context) -> anyhow::Result<()> {
@@ -63,7 +63,7 @@ pub async fn run(ctx: Context) -> anyhow::Result<()> {
         }
     });
     let gated = gateway.clone();
-    let has_backlog = move || gated.gate.due() > READING_BACKLOG * threads;
+    let has_backlog = move || gated.gate.due() > HANDSHAKE_BACKLOG * threads;
     tokio::select! {
         served = callers.spawn(async move { ctx.serve_public(api::router(gateway), has_backlog).await }) => served?,
         failed = work => failed?,

@@ -1,6 +1,7 @@
 /** One permit's calls. Its first few reads travel alone, and any more share calls. */
 
 import { onAbort } from '../abort.ts'
+import type { Priority } from '../job-queue.ts'
 import {
   type DecryptCall,
   type DecryptUpdate,
@@ -11,7 +12,7 @@ import {
   type Read,
 } from './api.ts'
 
-/** While no more reads than this are open at gateways, each goes at once. So a payslip waits for no other. */
+/** While no more reads than this are open at gateways, each goes at once. */
 const READS_ALONE = 8
 /** How long a further read waits for others to share its call. */
 const GATHERING_MS = 2
@@ -38,9 +39,16 @@ export class Outbox {
   readonly #gathering = new Map<string, Member[]>()
 
   /** The lines about one read. The call is hung up when all its reads have left their loops. */
-  async *decrypt(gateway: Gateway, terms: Terms, read: Read): AsyncGenerator<DecryptUpdate> {
+  async *decrypt(
+    gateway: Gateway,
+    terms: Terms,
+    read: Read,
+    priority?: Priority,
+  ): AsyncGenerator<DecryptUpdate> {
+    // A gateway lets a payslip pass only in a call of its own.
+    const mayBePayslip = priority === 'urgent' && read.handles.length === 1
     try {
-      yield* ++this.#open <= READS_ALONE
+      yield* ++this.#open <= READS_ALONE || mayBePayslip
         ? gateway.decrypt(callFor(terms, [read]))
         : this.#share(gateway, terms, read)
     } finally {

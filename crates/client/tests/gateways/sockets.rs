@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use veilpay_client::Client;
 use veilpay_protocol::Network;
 use veilpay_protocol::gateway::{DecryptCall, Problem, ProblemKind};
+use veilpay_transport::window::WINDOW_CALLS;
 
 use crate::read;
 use crate::world::{Conduct, Ledger, World, held, reader, reads_of, refusal};
@@ -153,4 +154,23 @@ async fn a_net_pay_gets_past_two_silent_gateways_while_many_wider_reads_wait() {
     let _totals: JoinSet<_> = (0..20).map(wide).collect();
     door.until(|calls, _| calls >= 20).await;
     client.decrypt(&reader(), &[world.handle]).timeout(Duration::from_secs(8)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_backlog_waits_in_the_client_and_a_payslip_passes_it_in_a_call_of_its_own() {
+    let (world, door) = (World::new(), Door::default());
+    let only_one_value = |world: &World, call: DecryptCall, _| {
+        matches!(&reads_of(&call)[..], [read] if read.handles.len() == 1)
+            .then(|| held([world.reply(&call, |_| Conduct::Honest)]))
+    };
+    let (client, clerk) = (door.client(&world, 1, only_one_value).await, reader());
+    let totals = |reader| client.decrypt(&reader, &[world.handle; 2]).timeout(Duration::MAX).into_future();
+    let mut backlog: JoinSet<_> = (0..WINDOW_CALLS).map(|_| totals(reader())).collect();
+    door.until(|calls, _| calls == WINDOW_CALLS).await;
+    backlog.extend((0..100).map(|_| totals(clerk.clone())));
+    tokio::task::yield_now().await;
+    let payslips =
+        (0..20).map(|_| client.decrypt(&clerk, &[world.handle]).final_after(async {}).into_future());
+    futures::future::try_join_all(payslips).await.unwrap();
+    assert_eq!(door.calls.load(SeqCst), WINDOW_CALLS + 20);
 }
