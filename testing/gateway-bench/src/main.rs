@@ -20,7 +20,7 @@ use veilpay_node::{CancellationToken, process, usage::Usage};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// The defaults are the peak of `national`, with a third of its reads.
+/// The defaults are the peak of `national`, with a sixth of its reads.
 #[derive(Clone, Parser, Serialize)]
 #[command(about)]
 struct Args {
@@ -35,17 +35,23 @@ struct Args {
     #[arg(long, default_value_t = 6000)]
     payments: u32,
     /// Of each block's payments, those whose net pay is asked of this gateway first
-    #[arg(long, default_value_t = 1360)]
+    #[arg(long, default_value_t = 680)]
     payslips: u32,
     /// The same for the other 13 amounts
-    #[arg(long, default_value_t = 500)]
+    #[arg(long, default_value_t = 250)]
     statements: u32,
     /// How long after finality operators finish a statement
     #[arg(long, default_value_t = 2)]
     statement_lag_s: u64,
     /// A second
-    #[arg(long, default_value_t = 1667)]
+    #[arg(long, default_value_t = 2500)]
     old_values: u32,
+    /// A second: single values that are final and in no checkpoint, and so go by votes
+    #[arg(long, default_value_t = 830)]
+    recent_values: u32,
+    /// A second: the same, but one vote short of a quorum. Their readers wait to the end, and are not counted
+    #[arg(long, default_value_t = 0)]
+    stuck_values: u32,
     /// Callers who each keep a connection for a read that never ends, and come back when it is closed
     #[arg(long, default_value_t = 0)]
     crowd: u32,
@@ -53,7 +59,7 @@ struct Args {
     #[arg(long)]
     tls: bool,
     /// The gateway's `io_threads`
-    #[arg(long, default_value_t = 8)]
+    #[arg(long, default_value_t = 4)]
     threads: usize,
     /// Keeps the gateway on these cores, as `taskset` lists them
     #[arg(long, value_name = "LIST")]
@@ -83,6 +89,7 @@ async fn measure(args: &Args) -> Result<()> {
         "load": args,
         "reads": reads,
         "gateway_cpu_s": usage()?.cpu_s - before.cpu_s,
+        "gateway_us_per_read": (1e6 * (usage()?.cpu_s - before.cpu_s)) as u64 / reads["opened"].as_u64().unwrap_or(0).max(1),
         "gateway_peak_rss_mb": usage()?.peak_rss_mb,
         "gateway_counters": site.counters().await?,
         "asks": site.peers.asks(),

@@ -10,6 +10,8 @@ use veilpay_protocol::{
 pub const LIMBS: u8 = 7;
 /// A payment grants its first so many results, of which the very first is the net pay.
 pub const GRANTED: u8 = 14;
+/// Too few operators vote on this one, if it is asked for alone.
+pub const STUCK: u8 = GRANTED - 1;
 const OPERATIONS: u8 = 27;
 const INPUT_BYTES: usize = 1000;
 const WORKERS: u32 = 1 << 15;

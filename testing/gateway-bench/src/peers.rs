@@ -23,7 +23,7 @@ use veilpay_protocol::{
 
 use crate::{
     ledger::{Chain, ROUND_TRIP},
-    payments::{LIMBS, Payment, ciphertext},
+    payments::{LIMBS, Payment, STUCK, ciphertext},
 };
 
 /// Their handles make a tree as high as a full block's.
@@ -105,6 +105,8 @@ pub struct Voter {
     pub network: Arc<Network>,
     pub chain: Arc<Chain>,
     pub statement_lag_s: u64,
+    /// It has yet to compute the values that are stuck.
+    pub is_slow: bool,
 }
 
 impl Voter {
@@ -118,7 +120,8 @@ impl Voter {
                     let Some(WantResults { cancel, add }) = message else { return };
                     cancel.iter().for_each(|name| _ = wanted.remove(name));
                     // The crowd's lists have two.
-                    for list in add.into_iter().filter(|list| list.len() != 2) {
+                    let is_stuck = |list: &[Handle]| self.is_slow && list == [Payment::of(list[0]).handle(STUCK)];
+                    for list in add.into_iter().filter(|list| list.len() != 2 && !is_stuck(list)) {
                         let digests = Vec::from_iter(list.iter().map(|&handle| Digest::of(&ciphertext(handle))));
                         let second = u64::from(Payment::of(list[0]).second) + self.statement_lag_s;
                         let line = if list.len() == 1 { &mut due } else { by_second.entry(second).or_default() };

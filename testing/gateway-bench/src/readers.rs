@@ -15,6 +15,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use axum::body::Bytes;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use rand::{Rng, seq::SliceRandom};
 use reqwest::{Client, header};
@@ -31,18 +32,19 @@ use veilpay_protocol::{
     permit::{Permit, Ticket},
     wire,
 };
+use veilpay_transport::window::{Order, Window};
 
 use crate::{
     Args,
     ledger::Chain,
-    payments::{GRANTED, Payment, ciphertext},
+    payments::{GRANTED, Payment, STUCK, ciphertext},
     peers::OLD_PAYMENTS,
     site::Site,
 };
 
 /// As `national` has load machines.
-const ADDRESSES: u32 = 8;
-const SHARED_CONNECTIONS: u32 = 48 * ADDRESSES;
+const ADDRESSES: u32 = 12;
+const SHARED_CONNECTIONS: u32 = 12 * ADDRESSES;
 /// One payslip's reader in so many comes at finality, on a connection of its own.
 const COLD_ONE_IN: u32 = 50;
 /// After the last read begins. One that is still open then counts with its wait so far.
@@ -57,14 +59,25 @@ enum Kind {
     ColdPayslip,
     Statement,
     OldValue,
+    RecentValue,
+    StuckValue,
+}
+
+impl Kind {
+    /// Nobody waits for its payment.
+    fn is_of_the_flood(self) -> bool {
+        self >= Self::OldValue
+    }
 }
 
 struct Readers {
     network: Arc<Network>,
     chain: Arc<Chain>,
     url: String,
-    /// Empty if every call has a connection of its own.
-    shared: Vec<Client>,
+    /// For payments, and for the flood. Empty if every call has a connection of its own.
+    shared: [Vec<Client>; 2],
+    /// Each address's, for the flood's first calls and for its copies. None if every call has its own connection.
+    windows: Vec<[Window; 2]>,
     began: Instant,
     /// How many reads opened in each second.
     opened: Mutex<BTreeMap<u64, u64>>,
@@ -76,11 +89,15 @@ struct Readers {
 
 /// Fails if a reader gets what is not its own.
 pub async fn play(args: &Args, site: &Site) -> Result<Value> {
+    let shared = || (0..if args.tls { 0 } else { SHARED_CONNECTIONS }).map(connection).collect::<Result<_>>();
     let readers = Arc::new(Readers {
         network: site.network.clone(),
         chain: site.chain.clone(),
         url: format!("{}{DECRYPT_PATH}", site.url),
-        shared: (0..if args.tls { 0 } else { SHARED_CONNECTIONS }).map(connection).collect::<Result<_>>()?,
+        shared: [shared()?, shared()?],
+        windows: (0..if args.tls { 0 } else { ADDRESSES })
+            .map(|_| [Order::OldestFirst, Order::NewestFirst].map(Window::new))
+            .collect(),
         began: Instant::now(),
         opened: Mutex::default(),
         ends: Instant::now() + Duration::from_secs(args.seconds) + DRAIN,
@@ -88,8 +105,13 @@ pub async fn play(args: &Args, site: &Site) -> Result<Value> {
         waits: Mutex::default(),
     });
     let _crowd: JoinSet<_> = (0..args.crowd).map(|index| readers.clone().crowd_in(index)).collect();
-    let (new, old) = tokio::join!(readers.read_payments(args), readers.read_old_values(args));
-    for reads in [new, old] {
+    let (new, old, recent, _stuck) = tokio::join!(
+        readers.read_payments(args),
+        readers.flood(args, Kind::OldValue, args.old_values),
+        readers.flood(args, Kind::RecentValue, args.recent_values),
+        readers.flood(args, Kind::StuckValue, args.stuck_values),
+    );
+    for reads in [new, old, recent] {
         reads.join_all().await.into_iter().collect::<Result<()>>()?;
     }
     let waits = std::mem::take(&mut *readers.waits.lock());
@@ -98,7 +120,8 @@ pub async fn play(args: &Args, site: &Site) -> Result<Value> {
         readers.opened.lock().range(args.seconds / 2..args.seconds).map(|(_, count)| count).sum::<u64>();
     // Over the second half of the time in which reads begin.
     let opened_per_s = opened / args.seconds.div_ceil(2);
-    Ok(json!({ "calls": readers.calls.load(Relaxed), "opened_per_s": opened_per_s, "wait_ms": waits }))
+    let (calls, opened) = (readers.calls.load(Relaxed), readers.opened.lock().values().sum::<u64>());
+    Ok(json!({ "calls": calls, "opened": opened, "opened_per_s": opened_per_s, "wait_ms": waits }))
 }
 
 fn summary(mut waits: Vec<(Duration, bool)>) -> Value {
@@ -134,22 +157,32 @@ impl Readers {
         reads
     }
 
-    async fn read_old_values(self: &Arc<Self>, args: &Args) -> JoinSet<Result<()>> {
+    async fn flood(self: &Arc<Self>, args: &Args, kind: Kind, per_s: u32) -> JoinSet<Result<()>> {
+        if per_s > 0 && kind != Kind::OldValue {
+            self.chain.until_final(1).await;
+        }
         let (mut reads, start) = (JoinSet::new(), Instant::now());
-        for count in 0..args.seconds * u64::from(args.old_values) {
-            let due = start + Duration::from_secs(count) / args.old_values;
+        for count in 0..args.seconds * u64::from(per_s) {
+            let due = start + Duration::from_secs(count) / per_s;
             if due > Instant::now() {
                 sleep_until(due).await;
             }
-            let index = (rand::random::<f64>().powi(2) * f64::from(OLD_PAYMENTS)) as u32;
-            reads.spawn(self.clone().read(Kind::OldValue, Payment { second: 0, index }, Some(due)));
+            let (second, payments) = match kind {
+                Kind::OldValue => (0, OLD_PAYMENTS),
+                _ => (
+                    rand::thread_rng().gen_range(1..=self.chain.final_second().min(args.seconds)),
+                    args.payments,
+                ),
+            };
+            let index = (rand::random::<f64>().powi(2) * f64::from(payments)) as u32;
+            reads.spawn(self.clone().read(kind, Payment { second: second as u32, index }, Some(due)));
         }
         reads
     }
 
     async fn read(self: Arc<Self>, kind: Kind, payment: Payment, mut since: Option<Instant>) -> Result<()> {
         let hedged = async {
-            if kind != Kind::OldValue {
+            if !kind.is_of_the_flood() {
                 self.chain.until_final(payment.second).await;
                 since = Some(Instant::now());
             }
@@ -173,17 +206,23 @@ impl Readers {
         if kind == Kind::ColdPayslip {
             self.chain.until_final(payment.second).await;
         }
-        let shared =
-            self.shared.choose(&mut rand::thread_rng()).filter(|_| kind != Kind::ColdPayslip).cloned();
+        let shared = self.shared[usize::from(kind.is_of_the_flood())]
+            .choose(&mut rand::thread_rng())
+            .filter(|_| kind != Kind::ColdPayslip)
+            .cloned();
         let client = shared.map_or_else(|| connection(rand::random()), Ok)?;
         let list = payment.granted();
         let handles = match kind {
             Kind::Payslip | Kind::ColdPayslip => &list[..1],
             Kind::Statement => &list[1..],
             Kind::OldValue => &list[rand::thread_rng().gen_range(0..GRANTED.into())..][..1],
+            Kind::RecentValue => &list[rand::thread_rng().gen_range(1..STUCK.into())..][..1],
+            Kind::StuckValue => &list[STUCK.into()..],
         };
         let ((id, body), mut pause) = (self.sign(payment, handles, hedge), RETRY_PAUSE);
-        while let Some(asked) = self.call(&client, body.clone(), id, handles).await? {
+        let windows = self.windows.choose(&mut rand::thread_rng()).filter(|_| kind.is_of_the_flood());
+        let window = windows.map(|windows| &windows[usize::from(hedge > 0)]);
+        while let Some(asked) = self.call(&client, window, body.clone(), id, handles).await? {
             sleep(pause.max(asked).mul_f64(1.0 + rand::random::<f64>() / 2.0)).await;
             pause = pause.mul_f64(1.5);
         }
@@ -198,7 +237,7 @@ impl Readers {
             (self.sign(payment, handles, 1), 4 * CROWDS_PAUSE.mul_f64(rand::random()));
         loop {
             sleep(pause).await;
-            let asked = self.call(&client, body.clone(), id, handles).await?;
+            let asked = self.call(&client, None, body.clone(), id, handles).await?;
             pause = asked.unwrap_or_default().max(CROWDS_PAUSE.mul_f64(rand::random()));
         }
     }
@@ -225,15 +264,18 @@ impl Readers {
     async fn call(
         &self,
         client: &Client,
+        window: Option<&Window>,
         body: Bytes,
         id: B256,
         handles: &[Handle],
     ) -> Result<Option<Duration>> {
+        let place = OptionFuture::from(window.map(Window::enter)).await;
         self.calls.fetch_add(1, Relaxed);
         let binary = Encoding::Binary.media_type();
         let call = client.post(&self.url);
         let call = call.header(header::CONTENT_TYPE, binary).header(header::ACCEPT, binary).body(body);
         let Ok(mut reply) = call.send().await else { return Ok(Some(Duration::ZERO)) };
+        drop(place);
         if !reply.status().is_success() {
             let asked_s =
                 reply.headers().get(header::RETRY_AFTER).and_then(|it| it.to_str().ok()?.parse().ok());

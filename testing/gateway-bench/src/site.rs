@@ -76,12 +76,13 @@ impl Site {
             network.contracts.executor,
             peers.root(),
         )?;
-        for (server, identity) in operators.into_iter().zip(voters) {
+        for (seat, (server, identity)) in operators.into_iter().zip(voters).enumerate() {
             let voter = Voter {
                 identity,
                 network: network.clone(),
                 chain: chain.clone(),
                 statement_lag_s: args.statement_lag_s,
+                is_slow: seat + 1 >= sizes.operator_quorum,
             };
             tokio::spawn(server.run(peers.clone().operator(voter.into()), CancellationToken::new()));
         }
