@@ -85,6 +85,10 @@ impl Backlog {
         self.in_order.by_key().is_empty() && self.later_places.is_empty()
     }
 
+    pub fn limbs(&self) -> u64 {
+        self.in_order.by_key().total() + self.passed_over.by_key().total()
+    }
+
     pub fn passed_over(&self) -> usize {
         self.later_places.len()
     }

@@ -31,6 +31,9 @@ const PENALTY_MS: u64 = 2_000;
 const PROBE_MS: [u64; 2] = [1_000, 200];
 /// A node that takes so much longer than usual over an empty call is not far, but stuck.
 const PROBE_TIMEOUT_MS: u64 = 10_000;
+/// A call costs both ends as much as several reads do. So once reads come faster than polls, a lane lets them gather for
+/// this long, unless they fill a batch.
+const GATHERING_MS: u64 = 40;
 /// In each lane, so many of the reads that lack a key node are looked at in one poll.
 const RETRIES_PER_POLL: usize = 2_048;
 
@@ -97,6 +100,7 @@ pub struct Dispatcher {
     retries: PerLane<VecDeque<Serial>>,
     /// Those for which there is none, until one comes back.
     stuck: PerLane<BTreeSet<Serial>>,
+    gathers_until_ms: PerLane<u64>,
     last_call: u64,
     /// For first calls, and for copies.
     pub asks: PerLane<[u64; 2]>,
@@ -122,6 +126,7 @@ impl Dispatcher {
             links: PerLane::new(|lane| (0..count).map(|_| Link::new(lane)).collect()),
             retries: PerLane::default(),
             stuck: PerLane::default(),
+            gathers_until_ms: PerLane::default(),
             last_call: 0,
             asks: PerLane::default(),
         }
@@ -223,9 +228,14 @@ impl RequestPool {
                 let serial = self.dispatcher.retries[lane].pop_front().expect("it was counted");
                 self.place(serial, &mut round, now_ms);
             }
-            self.drain_backlog(&mut round, now_ms);
+            let mut reads = self.drain_backlog(&mut round, now_ms);
             self.release_copies(lane, self.dispatcher.room_for_copies(lane, self.threshold), now_ms);
-            self.drain_backlog(&mut round, now_ms);
+            reads += self.drain_backlog(&mut round, now_ms);
+            if reads > 0 {
+                let keeps_up = self.backlogs[lane].is_empty() && self.dispatcher.retries[lane].is_empty();
+                let gathers = reads > 1 && keeps_up;
+                self.dispatcher.gathers_until_ms[lane] = if gathers { now_ms + GATHERING_MS } else { 0 };
+            }
             for key_node in 0..self.key_nodes {
                 self.actions.extend(self.dispatcher.send(&mut round, key_node, self.stats.finalized, now_ms));
             }
@@ -365,22 +375,28 @@ impl RequestPool {
         }
     }
 
-    fn drain_backlog(&mut self, round: &mut Round, now_ms: u64) {
-        let lane = round.lane;
+    /// Returns how many reads have left it.
+    fn drain_backlog(&mut self, round: &mut Round, now_ms: u64) -> usize {
+        let (lane, mut reads) = (round.lane, 0);
         let has_room = |Dispatcher { nodes, links, .. }: &Dispatcher, threshold| {
             nodes.iter().zip(&links[lane]).filter(|(node, link)| node.is_up && link.room_limbs() > 0).count()
                 >= threshold
         };
+        if now_ms < self.dispatcher.gathers_until_ms[lane] && self.backlogs[lane].limbs() < MAX_BATCH_LIMBS {
+            return 0;
+        }
         while !self.backlogs[lane].is_empty() && has_room(&self.dispatcher, self.threshold) {
             let (backlog, beside) = self.backlogs.with_other_of_class(lane);
             let Some(serial) = backlog.pop(beside, now_ms, |serial| self.entries[&serial].wait()) else {
-                return;
+                break;
             };
             let entry = self.entries.get_mut(&serial).expect("a queued entry is open");
             self.copies[lane].on_turn(entry);
             entry.phase = Phase::Asked;
             self.place(serial, round, now_ms);
+            reads += 1;
         }
+        reads
     }
 
     /// Adds a read to the batches of as many key nodes as it lacks, as far as it can.

@@ -38,6 +38,7 @@ pub struct Operators {
     /// How many lists they have all been told of, and who has been called for what.
     pub told: usize,
     pub called: Vec<(usize, Wanted)>,
+    pub values_asked: usize,
     /// An honest operator ends a call this long after it was made, but no sooner than `stalled_until_ms`.
     pub delay_ms: u64,
     pub stalled_until_ms: u64,
@@ -106,6 +107,7 @@ impl World {
     }
 
     pub fn take_fetch(&mut self, fetch: Fetch) {
+        self.operators.values_asked += fetch.handles.len();
         let Operators { called, calls, conduct, delay_ms, stalled_until_ms, .. } = &mut self.operators;
         called.push((fetch.operator, fetch.wanted));
         let ends_ms = match conduct[fetch.operator] {

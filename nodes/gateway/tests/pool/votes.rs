@@ -255,3 +255,14 @@ fn those_for_whose_votes_payslips_have_long_waited_are_named_until_there_is_a_qu
     world.restart_operator(3, Conduct::Honest);
     assert!(is_found_within(&mut world, id, FINDING_MS) && named(&world).is_empty());
 }
+
+#[test]
+fn however_many_reads_are_one_vote_short_few_paths_are_sought_and_a_read_with_a_quorum_passes_them() {
+    let mut world = with_bad(7, Conduct::Silent);
+    read_all(&mut world, FIRM, &Vec::from_iter((0..5_000).map(|at| vec![numbered(at)])));
+    world.pass(10_000);
+    assert!(world.operators.values_asked < 10 * 2_000, "{} were asked for", world.operators.values_asked);
+    let id = read(&mut world, &[handle(20)]);
+    world.vote(0, Class::Covered, &[vec![handle(20)]]);
+    assert!(is_found_within(&mut world, id, FINDING_MS));
+}

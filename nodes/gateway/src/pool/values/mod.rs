@@ -35,6 +35,9 @@ const TRIES: u8 = 3;
 /// While a read has some votes and no quorum, its paths are sought again after this long, and then ever more rarely.
 const ROUND_MS: u64 = 1_000;
 const MAX_DOUBLINGS: u32 = 4;
+/// Nearly all such reads only wait for a slow operator. So however many they are, the paths of only so many of their
+/// values are sought in a round.
+const DOUBTED_PER_ROUND: u64 = 256;
 
 /// It is never used twice. Lower is older.
 pub type SearchId = u64;
@@ -67,6 +70,8 @@ enum Fetching {
     Idle,
     /// Until this time.
     Paused(u64),
+    /// For a turn among those that lack a quorum.
+    Doubted,
     Queued,
     /// From this operator. A call that is overdue does not count.
     Asked(usize),
@@ -92,6 +97,9 @@ pub struct Finder {
     /// Each class ranks the operators for itself, since anyone can ask for best-effort values that have no proof.
     sources: PerClass<Sources>,
     paused: BTreeSet<(u64, SearchId)>,
+    /// Those that have had the fewest rounds go first.
+    doubted: PerClass<FairQueue<Flow, (u32, SearchId)>>,
+    next_round_ms: u64,
     /// By name.
     found: LruCache<Handle, Found>,
     found_bytes: usize,
@@ -116,6 +124,8 @@ impl Finder {
             queues: PerClass::default(),
             sources: PerClass::new(|_| Sources::new(operators)),
             paused: BTreeSet::new(),
+            doubted: PerClass::default(),
+            next_round_ms: 0,
             found: LruCache::unbounded(),
             found_bytes: 0,
             accusations: Vec::new(),
@@ -144,7 +154,22 @@ impl Finder {
     /// The calls to make now.
     pub fn poll(&mut self, now_ms: u64) -> Vec<Fetch> {
         while let Some(&(_, id)) = self.paused.first().filter(|&&(until_ms, _)| until_ms <= now_ms) {
-            self.begin_round(id);
+            match self.searches[&id].accepted {
+                Some(_) => self.begin_round(id),
+                None => self.set_fetching(id, Fetching::Doubted),
+            }
+        }
+        if now_ms >= self.next_round_ms && Class::ALL.iter().any(|&class| !self.doubted[class].is_empty()) {
+            self.next_round_ms = now_ms + ROUND_MS;
+            for class in Class::ALL {
+                let mut values = 0;
+                while values < DOUBTED_PER_ROUND
+                    && let Some(((_, id), count)) = self.doubted[class].pop_sharing(Flow::siblings)
+                {
+                    values += count;
+                    self.begin_round(id);
+                }
+            }
         }
         Class::ALL.into_iter().flat_map(|class| self.next_fetches(class, now_ms)).collect()
     }
@@ -231,15 +256,18 @@ impl Finder {
 
     fn set_fetching(&mut self, id: SearchId, next: Fetching) {
         let search = self.searches.get_mut(&id).expect("only an open search fetches");
-        let (queue, flow) = (&mut self.queues[search.class], search.flow);
+        let (queue, doubted) = (&mut self.queues[search.class], &mut self.doubted[search.class]);
+        let (flow, count) = (search.flow, search.handles.len() as u64);
         match std::mem::replace(&mut search.fetching, next) {
             Fetching::Paused(until_ms) => _ = self.paused.remove(&(until_ms, id)),
+            Fetching::Doubted => _ = doubted.remove(flow, (search.rounds, id)),
             Fetching::Queued => _ = queue.remove(flow, id),
             Fetching::Idle | Fetching::Asked(_) => {}
         }
         match next {
             Fetching::Paused(until_ms) => _ = self.paused.insert((until_ms, id)),
-            Fetching::Queued => queue.push(flow, id, search.handles.len() as u64),
+            Fetching::Doubted => doubted.push(flow, (search.rounds, id), count),
+            Fetching::Queued => queue.push(flow, id, count),
             Fetching::Idle | Fetching::Asked(_) => {}
         }
     }

@@ -14,6 +14,8 @@ use super::{Finder, SearchId};
 /// Each message costs an operator a signature, and this gateway a check of it. A lone want goes at once, and those that
 /// follow it within this time share a message.
 const PACE_MS: u64 = 50;
+/// Cancellations go with the next wants, or by themselves this long after the last message.
+const CANCEL_PACE_MS: u64 = 100;
 /// Keeps a message well within its bound in bytes.
 const HANDLES_PER_MESSAGE: usize = 4 * MAX_ASK;
 /// One is enough to convict.
@@ -64,7 +66,9 @@ struct Stream {
     /// It has been told of all wants before this one.
     untold: u64,
     cancel: Vec<Handle>,
-    next_ms: u64,
+    /// When the next wants may go, and when cancellations go without any.
+    add_at_ms: u64,
+    cancel_at_ms: u64,
 }
 
 impl Streams {
@@ -115,7 +119,11 @@ impl Finder {
 
     pub(super) fn next_message(&mut self, operator: usize, class: Class, now_ms: u64) -> Option<WantResults> {
         let Streams { wants, open, .. } = &mut self.streams[class];
-        let stream = open[operator].as_mut().filter(|stream| now_ms >= stream.next_ms)?;
+        let stream = open[operator].as_mut()?;
+        let has_wants = wants.last_key_value().is_some_and(|(&last, _)| last >= stream.untold);
+        if now_ms < if has_wants { stream.add_at_ms } else { stream.cancel_at_ms } {
+            return None;
+        }
         let cancel = stream.cancel.drain(..stream.cancel.len().min(MAX_ASK)).collect();
         let (mut message, mut handles) = (WantResults { cancel, add: Vec::new() }, 0);
         // A list may be cancelled and then wanted again, so no addition passes a cancellation.
@@ -128,9 +136,16 @@ impl Finder {
                 break;
             }
         }
-        // Cancellations get no reply, so they hold up no want.
-        stream.next_ms = now_ms + if message.add.is_empty() { 0 } else { PACE_MS };
-        (message != WantResults::default()).then_some(message)
+        let is_full =
+            message.add.len().max(message.cancel.len()) == MAX_ASK || handles >= HANDLES_PER_MESSAGE;
+        if message == WantResults::default() {
+            return None;
+        } else if !is_full {
+            // Cancellations get no reply, so they hold up no want.
+            stream.cancel_at_ms = now_ms + CANCEL_PACE_MS;
+            stream.add_at_ms = if message.add.is_empty() { stream.add_at_ms } else { now_ms + PACE_MS };
+        }
+        Some(message)
     }
 
     pub(super) fn on_votes(&mut self, class: Class, votes: &OperatorVotes, now_ms: u64) -> u32 {
