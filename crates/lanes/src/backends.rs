@@ -34,7 +34,7 @@ macro_rules! unrolled {
 }
 
 macro_rules! backend {
-    ($name:ident, $instructions:literal, $multiplier:literal, $($feature:tt),+) => {
+    ($name:ident, $instructions:literal, $multiplier:literal, $($feature:tt),+ $(; $own:ident)?) => {
         #[path = "."]
         #[allow(clippy::duplicate_mod, reason = "that is how a backend gets the shared code")]
         pub mod $name {
@@ -51,6 +51,7 @@ macro_rules! backend {
             mod vector;
             pub mod walk;
             pub mod x25519;
+            $(pub mod $own;)?
 
             pub use instructions::LANES;
 
@@ -74,6 +75,6 @@ macro_rules! backend {
     };
 }
 
-backend!(ifma, "vector/avx512.rs", "multiplier/ifma.rs", "avx512f", "avx512dq", "avx512ifma");
+backend!(ifma, "vector/avx512.rs", "multiplier/ifma.rs", "avx512f", "avx512dq", "avx512ifma"; secp256k1);
 backend!(avx512, "vector/avx512.rs", "multiplier/fma.rs", "avx512f", "avx512dq");
 backend!(avx2, "vector/avx2.rs", "multiplier/fma.rs", "avx2", "fma");

@@ -1,7 +1,7 @@
 //! Curve25519 arithmetic on independent points, one in each lane of a vector: eight with AVX-512, or four with AVX2.
 //!
 //! Every function takes a batch of any size, and gives the bytes that `curve25519-dalek` gives. A batch costs the same
-//! whether its last vector is full or not.
+//! whether its last vector is full or not. With IFMA, [`Lanes::recover_keys`] does the same for secp256k1's signatures.
 //!
 //! **Secrets.** Only [`Lanes::products`], [`Lanes::base_products`], [`Lanes::secret_sums`], [`Lanes::x25519`] and
 //! [`Lanes::x25519_base`] may be given any. In them no branch and no address follows a secret, nothing secret is put on
@@ -18,6 +18,7 @@
 mod backends;
 
 use std::hint::black_box;
+use std::sync::LazyLock;
 
 use zeroize::Zeroizing;
 
@@ -33,6 +34,19 @@ type Row = [u64; 24];
 /// A point of ristretto255, as any of the four points of the curve that stand for it. It suits every kind of [`Lanes`].
 #[derive(Clone, Copy)]
 pub struct Point(Row);
+
+/// An ECDSA signature on secp256k1, with what was signed. Its numbers are big endian.
+#[derive(Clone, Copy, Debug)]
+pub struct Signed {
+    /// The message.
+    pub hash: [u8; 32],
+    /// The `x` of the nonce's point.
+    pub r: [u8; 32],
+    /// It may be high or low.
+    pub s: [u8; 32],
+    /// Of the nonce's point.
+    pub is_y_odd: bool,
+}
 
 /// The proof that this processor has the instructions of one backend.
 #[derive(Clone, Copy, Debug)]
@@ -73,6 +87,23 @@ impl Lanes {
     pub fn available() -> impl Iterator<Item = Self> {
         let all = [Backend::Ifma, Backend::Avx512, Backend::Avx2];
         all.into_iter().filter(|backend| of_backend!(backend, is_present())).map(Self)
+    }
+
+    /// The kind that this process uses, if any.
+    pub fn chosen() -> Option<Self> {
+        // Off by default. Gain: with 0, the process uses only the arithmetic of dalek and libsecp256k1, which have had
+        // outside audits. With a backend's name it uses that one, if the processor has it. Why off: either is up to six
+        // times slower. Turn on: to compare them, or to rule one out as a cause. See journal/lanes-without-ifma.md.
+        static CHOSEN: LazyLock<Option<Lanes>> = LazyLock::new(|| {
+            let wanted = std::env::var_os("VEILPAY_LANES").unwrap_or_default();
+            Lanes::available().min_by_key(|lanes| wanted != lanes.name()).filter(|_| wanted != "0")
+        });
+        *CHOSEN
+    }
+
+    /// Each signer's public key, as its `x` and `y`, where libsecp256k1 finds one. Only `ifma` can: the others give `None`.
+    pub fn recover_keys(self, signed: &[Signed]) -> Option<Vec<Option<[u8; 64]>>> {
+        matches!(self.0, Backend::Ifma).then(|| backends::ifma::secp256k1::recover_keys(signed))
     }
 
     /// `ifma`, `avx512` or `avx2`.

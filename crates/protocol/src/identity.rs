@@ -121,6 +121,16 @@ pub struct Signature(pub FixedBytes<65>);
 impl Signature {
     /// Who signed `hash`. A high `s` is refused, as the contracts refuse it.
     pub fn signer(&self, hash: B256) -> Option<Address> {
+        SECP256K1.recover_ecdsa(Message::from_digest(hash.0), &self.parse()?).ok().map(|key| address_of(&key))
+    }
+
+    /// What [`Self::signer`] gives for each hash and signature. With AVX-512 IFMA, eight cost little more than one.
+    pub fn signers(signed: &[(B256, Self)]) -> Vec<Option<Address>> {
+        let each = |signed: &[(B256, Self)]| signed.iter().map(|(hash, it)| it.signer(*hash)).collect();
+        signed.chunks(8).flat_map(|signed| signers_on_lanes(signed).unwrap_or_else(|| each(signed))).collect()
+    }
+
+    fn parse(&self) -> Option<RecoverableSignature> {
         let recovery = match self.0[64] {
             27 => RecoveryId::Zero,
             28 => RecoveryId::One,
@@ -129,10 +139,7 @@ impl Signature {
         let signature = RecoverableSignature::from_compact(&self.0[..64], recovery).ok()?;
         let mut low = signature.to_standard();
         low.normalize_s();
-        if low != signature.to_standard() {
-            return None;
-        }
-        SECP256K1.recover_ecdsa(Message::from_digest(hash.0), &signature).ok().map(|key| address_of(&key))
+        (low == signature.to_standard()).then_some(signature)
     }
 
     /// Lays out a quorum as the contracts take it. Ascending order lets them count each signer once.
@@ -140,6 +147,25 @@ impl Signature {
         let by_signer: std::collections::BTreeMap<_, _> = signed.into_iter().collect();
         by_signer.values().flat_map(|signature| signature.0.0).collect()
     }
+}
+
+#[cfg(target_arch = "x86_64")]
+fn signers_on_lanes(signed: &[(B256, Signature)]) -> Option<Vec<Option<Address>>> {
+    let lanes = veilpay_lanes::Lanes::chosen().filter(|_| signed.len() > 1)?;
+    let parts = |(hash, Signature(bytes)): &(B256, Signature)| {
+        let words = bytes.as_chunks().0;
+        veilpay_lanes::Signed { hash: hash.0, r: words[0], s: words[1], is_y_odd: bytes[64] == 28 }
+    };
+    let keys = lanes.recover_keys(&Vec::from_iter(signed.iter().map(parts)))?.into_iter().zip(signed);
+    Some(
+        keys.map(|(key, (_, it))| it.parse().and(key).map(|key| Address::from_raw_public_key(&key)))
+            .collect(),
+    )
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn signers_on_lanes(_: &[(B256, Signature)]) -> Option<Vec<Option<Address>>> {
+    None
 }
 
 fn address_of(key: &PublicKey) -> Address {
@@ -171,5 +197,24 @@ mod tests {
         signature.0[32..64].copy_from_slice(&high.to_be_bytes::<32>());
         signature.0[64] = 55 - signature.0[64];
         assert_eq!(signature.signer(hash), None);
+        let signed = [(hash, signature), (hash, identity.sign(hash))];
+        assert_eq!(Signature::signers(&signed), [None, Some(identity.address())]);
+    }
+
+    #[test]
+    fn any_number_of_signatures_give_together_what_each_gives_alone() {
+        let signed = (1..40).map(|n| {
+            let hash = B256::repeat_byte(n);
+            let mut signature = Identity::from_secret(&[n; 32]).unwrap().sign(hash);
+            signature.0[[64, 0, 40][usize::from(n % 3)]] ^= n % 4;
+            (hash, signature)
+        });
+        let signed = Vec::from_iter(signed);
+        for some in (0..signed.len()).map(|from| &signed[from..]) {
+            assert_eq!(
+                Signature::signers(some),
+                Vec::from_iter(some.iter().map(|(hash, it)| it.signer(*hash)))
+            );
+        }
     }
 }

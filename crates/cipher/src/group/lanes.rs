@@ -1,24 +1,11 @@
 //! The group on lanes.
 
-use std::sync::LazyLock;
-
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use veilpay_lanes::Lanes;
 use zeroize::Zeroizing;
 
 use super::{Fingerprint, Point};
 use crate::encoding::Word;
-
-pub fn chosen() -> Option<Lanes> {
-    // Off by default. Gain: with 0, the process uses only dalek's arithmetic, which has had outside audits. With a
-    // backend's name it uses that one, if the processor has it. Why off: either is up to six times slower. Turn on: to
-    // compare them, or to rule one out as a cause. See journal/lanes-without-ifma.md.
-    static CHOSEN: LazyLock<Option<Lanes>> = LazyLock::new(|| {
-        let wanted = std::env::var_os("VEILPAY_LANES").unwrap_or_default();
-        Lanes::available().min_by_key(|lanes| wanted != lanes.name()).filter(|_| wanted != "0")
-    });
-    *CHOSEN
-}
 
 fn own(point: &Point) -> &veilpay_lanes::Point {
     match point {

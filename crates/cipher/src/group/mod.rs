@@ -33,7 +33,7 @@ pub static G: LazyLock<Point> = LazyLock::new(|| adopt(&[RISTRETTO_BASEPOINT_POI
 macro_rules! dispatch {
     ($name:ident($($argument:expr),*)) => {{
         #[cfg(target_arch = "x86_64")]
-        if let Some(chosen) = lanes::chosen() {
+        if let Some(chosen) = veilpay_lanes::Lanes::chosen() {
             return lanes::$name(chosen, $($argument),*);
         }
         portable::$name($($argument),*)

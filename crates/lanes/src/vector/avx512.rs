@@ -17,6 +17,9 @@ instructions! {
     xor(a, b) = _mm512_xor_si512(a, b);
     shift_left(a, bits) = _mm512_sllv_epi64(a, bits);
     shift_right(a, bits) = _mm512_srlv_epi64(a, bits);
+    signed_shift_right(a, bits) = _mm512_srav_epi64(a, bits);
+    /// The low 64 bits of the product.
+    low_mul(a, b) = _mm512_mullo_epi64(a, b);
     /// Of the low 32 bits of each.
     short_mul(a, b) = _mm512_mul_epu32(a, b);
 
