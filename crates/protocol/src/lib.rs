@@ -33,6 +33,7 @@ mod request;
 pub mod schema;
 #[allow(missing_docs, reason = "a message is described as a whole")]
 pub mod shares;
+mod shares_wire;
 #[allow(missing_docs, reason = "a message is described as a whole")]
 pub mod stream;
 pub mod table;

@@ -108,8 +108,15 @@ impl Permit {
 impl SignedPermit {
     /// `None` if the signature is malformed. One for another network gives a signer who reads nothing.
     pub fn session(&self, network: &Network) -> Option<Session> {
-        let id = self.permit.id(network);
-        Some(Session { id, permit: self.permit, signer: self.signature.signer(id)? })
+        Self::sessions(&[*self], network)[0]
+    }
+
+    /// The same for each, [for less](Signature::signers).
+    pub fn sessions(permits: &[Self], network: &Network) -> Vec<Option<Session>> {
+        let signed = Vec::from_iter(permits.iter().map(|it| (it.permit.id(network), it.signature)));
+        let each = permits.iter().zip(&signed).zip(Signature::signers(&signed));
+        each.map(|((it, &(id, _)), signer)| Some(Session { id, permit: it.permit, signer: signer? }))
+            .collect()
     }
 }
 

@@ -24,15 +24,13 @@ pub const MAX_BATCH_ASKS: usize = 128;
 pub const FINALITY_WAIT_MS: u64 = 2_000;
 
 /// To a key node. With no asks, it only shows whether the node is up, and how far.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AskShares {
     /// Whose threads do the work. Callers have equal turns at those, whatever they name.
     pub class: Class,
     /// The newest block that any ask rests on. The caller holds it final, and the node may be a moment behind.
     pub block: u64,
-    #[serde(deserialize_with = "at_most::<MAX_BATCH_ASKS, _, _>")]
     pub asks: Vec<Arc<ShareAsk>>,
-    #[serde(deserialize_with = "at_most::<MAX_BATCH_ASKS, _, _>")]
     pub accusations: Vec<Accusation>,
 }
 
@@ -119,6 +117,11 @@ impl Values {
         let split = |ProvedValue { batch, path, ciphertext }| (ciphertext, CheckpointPath { batch, path });
         let (ciphertexts, paths) = values.into_iter().map(split).unzip();
         Self { ciphertexts, evidence: Acceptance::Checkpoints(paths) }
+    }
+
+    /// None, unless they are its evidence.
+    pub fn votes(&self) -> &[VoteProof] {
+        if let Acceptance::Votes(votes) = &self.evidence { votes } else { &[] }
     }
 
     /// Of each ciphertext.

@@ -89,6 +89,13 @@ impl SignedVotes {
         network.operator_index(signature.signer(signing_hash(network, root))?)
     }
 
+    /// Who signed each of these roots, whether or not it sits.
+    pub fn signers_of_roots(network: &Network, signed: &[(B256, Signature)]) -> Vec<Option<Address>> {
+        Signature::signers(&Vec::from_iter(
+            signed.iter().map(|&(root, it)| (signing_hash(network, root), it)),
+        ))
+    }
+
     /// The operator that signed a batch in which `vote` has this path, if one did.
     pub fn voter_of_one(
         network: &Network,

@@ -3,14 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use veilpay_cipher::{
     AnswerJob, AnswerKey, Channel, Combiner, CryptoRngCore, Error, KeyShare, PublicKeys, Share, Subject,
 };
 use veilpay_protocol::permit::SignedAnswerKey;
 use veilpay_protocol::shares::{Claim, ClaimRefusal};
-use veilpay_protocol::{B256, Identity, Network, Signature, plaintext_hash};
-use veilpay_reads::{Generations, REMEMBERED_SESSIONS};
+use veilpay_protocol::{Identity, Network, Signature, plaintext_hash};
+use veilpay_reads::{Memo, REMEMBERED_SESSIONS};
 
 use crate::Job;
 
@@ -22,7 +21,7 @@ pub struct Sealer {
     answer_key: AnswerKey,
     signed_key: SignedAnswerKey,
     /// By session key.
-    channels: Mutex<Generations<B256, Channel>>,
+    channels: Memo<[u8; 32], Channel>,
 }
 
 impl Sealer {
@@ -37,7 +36,7 @@ impl Sealer {
             combiner: Combiner::new(keys, network.key_nodes.threshold)?,
             signed_key: SignedAnswerKey::sign(&network, &identity, answer_key.public_key()),
             answer_key,
-            channels: Mutex::new(Generations::new(REMEMBERED_SESSIONS)),
+            channels: Memo::new(REMEMBERED_SESSIONS),
             network,
             identity,
             share: share.into(),
@@ -53,7 +52,8 @@ impl Sealer {
     ///
     /// A reader who gave a key that nothing can be sealed to gets an empty answer.
     pub fn answer_all(&self, jobs: &[&Job], rng: &mut impl CryptoRngCore) -> Vec<Bytes> {
-        let channels = self.channels(jobs);
+        let keys = Vec::from_iter(jobs.iter().map(|job| job.ask.warrant.session_key().0));
+        let channels = self.channels.get_all(&keys, |new| self.answer_key.channels(new));
         let sealable = jobs.iter().zip(&channels).filter_map(|(Job { id, ask }, channel)| {
             let (values, fold) =
                 (ask.warrant.handles().iter().zip(&ask.values.ciphertexts), ask.warrant.fold());
@@ -89,24 +89,5 @@ impl Sealer {
         let plaintexts = self.combiner.combine(&id.0, &subjects, &shares)?;
         Ok(plaintexts.len() == claim.plaintexts.len()
             && plaintexts.iter().zip(&claim.plaintexts).all(|(plaintext, &value)| plaintext.is(value)))
-    }
-
-    fn channels(&self, jobs: &[&Job]) -> Vec<Option<Channel>> {
-        let keys: Vec<_> = jobs.iter().map(|job| job.ask.warrant.session_key()).collect();
-        let mut channels: Vec<_> = {
-            let known = self.channels.lock();
-            keys.iter().map(|key| known.get(key).cloned()).collect()
-        };
-        let mut new: Vec<_> =
-            keys.iter().zip(&channels).filter(|(_, it)| it.is_none()).map(|it| it.0.0).collect();
-        new.sort_unstable();
-        new.dedup();
-        let agreed = self.answer_key.channels(&new);
-        let mut known = self.channels.lock();
-        for (key, channel) in keys.iter().zip(&mut channels).filter(|(_, it)| it.is_none()) {
-            *channel = new.binary_search(&key.0).ok().and_then(|at| agreed[at].clone());
-            channel.iter().for_each(|channel| _ = known.insert(*key, channel.clone()));
-        }
-        channels
     }
 }

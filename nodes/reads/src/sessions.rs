@@ -1,33 +1,34 @@
 //! The permits whose signatures a node has checked.
 
-use parking_lot::Mutex;
 use veilpay_protocol::Network;
 use veilpay_protocol::account::{Entry, Moment};
 use veilpay_protocol::permit::{Permit, Session, SignedPermit};
 
-use crate::Generations;
+use crate::Memo;
 
 /// Half a minute of a national payday's readers, which is from a payslip to its statement.
 pub const REMEMBERED_SESSIONS: usize = 7 << 15;
 
 /// A cache, which any number of threads may share.
 #[derive(Debug)]
-pub struct Sessions(Mutex<Generations<SignedPermit, Session>>);
+pub struct Sessions(Memo<SignedPermit, Session>);
 
 impl Default for Sessions {
     fn default() -> Self {
-        Self(Mutex::new(Generations::new(REMEMBERED_SESSIONS)))
+        Self(Memo::new(REMEMBERED_SESSIONS))
     }
 }
 
 impl Sessions {
     /// `None` unless the permit's own account has signed it.
     pub fn check(&self, network: &Network, signed: &SignedPermit) -> Option<Session> {
-        if let Some(&known) = self.0.lock().get(signed) {
-            return Some(known);
-        }
-        let session = signed.session(network).filter(|it| it.signer() == signed.permit.account)?;
-        Some(*self.0.lock().insert(*signed, session))
+        self.check_all(network, &[*signed])[0]
+    }
+
+    /// The same for each. Eight new ones cost little more than one.
+    pub fn check_all(&self, network: &Network, signed: &[SignedPermit]) -> Vec<Option<Session>> {
+        let own = |session: Option<Session>| session.filter(|it| it.signer() == it.permit().account);
+        self.0.get_all(signed, |new| SignedPermit::sessions(new, network).into_iter().map(own).collect())
     }
 }
 

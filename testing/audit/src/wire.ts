@@ -131,15 +131,60 @@ export const askedOf = ({ permit, ledger }: Warrant): Asked =>
   permit ? { ...permit.read, publicKey: permit.permit.permit.sessionKey } : must(ledger)
 
 const voteProof = struct({ path: bytes, signature: bytes })
-const values = struct({
-  ciphertexts: list(bytes),
-  evidence: oneOf({
-    listed: nothing,
-    votes: list(voteProof),
-    checkpoints: list(struct({ batch: number, path: bytes })),
-  }),
+const evidence = oneOf({
+  listed: nothing,
+  votes: list(voteProof),
+  checkpoints: list(struct({ batch: number, path: bytes })),
 })
+const values = struct({ ciphertexts: list(bytes), evidence })
 export type Values = ReturnType<typeof values.read>
+
+/** A batch may have each signature once, and each of a read's paths. The audit writes them all out. */
+const packedBatch = struct({
+  class: named<string>('awaited', 'covered', 'best_effort'),
+  block: number,
+  signatures: list(bytes),
+  asks: list(
+    struct({
+      warrant,
+      ciphertexts: list(bytes),
+      evidence: oneOf({
+        whole: evidence,
+        packed: struct({
+          paths: list(bytes),
+          votes: list(struct({ path: number, signature: number })),
+        }),
+      }),
+    }),
+  ),
+  accusations: list(struct({ handles, values, voted: bytes, proof: voteProof })),
+})
+type Batch = Omit<ReturnType<typeof packedBatch.read>, 'signatures' | 'asks'> & {
+  asks: { warrant: Warrant; values: Values }[]
+}
+
+const batch = mapped(
+  packedBatch,
+  ({ signatures, asks, ...rest }): Batch => ({
+    ...rest,
+    asks: asks.map(({ warrant, ciphertexts, evidence: { whole, packed } }) => {
+      const votes = packed?.votes.map(({ path, signature }) => ({
+        path: must(packed.paths[path]),
+        signature: must(signatures[signature]),
+      }))
+      return { warrant, values: { ciphertexts, evidence: whole ?? { votes: must(votes) } } }
+    }),
+  }),
+  ({ asks, ...rest }) => ({
+    ...rest,
+    signatures: [],
+    asks: asks.map(({ warrant, values: { ciphertexts, evidence } }) => ({
+      warrant,
+      ciphertexts,
+      evidence: { whole: evidence },
+    })),
+  }),
+)
 
 const shares = struct({
   epoch: number,
@@ -200,16 +245,7 @@ export const calls = {
     struct({ page: number, batch: number }),
     option(struct({ votes, path: handles, isLast: byte })),
   ),
-  shares: call(
-    'shares',
-    struct({
-      class: named<string>('awaited', 'covered', 'best_effort'),
-      block: number,
-      asks: list(struct({ warrant, values })),
-      accusations: list(struct({ handles, values, voted: bytes, proof: voteProof })),
-    }),
-    shares,
-  ),
+  shares: call('shares', batch, shares),
   claims: call(
     'claims',
     struct({

@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use veilpay_protocol::permit::Session;
 use veilpay_protocol::shares::{Acceptance, Accusation, ClaimRefusal, Refused, ShareAsk, Values, Warrant};
 use veilpay_protocol::{
-    Address, B256, BatchId, Digest, Handle, Network, RequestId, Signature, SignedVotes, Vote, VoteProof,
+    Address, B256, BatchId, Digest, Handle, Network, RequestId, Signature, SignedVotes, Vote,
 };
-use veilpay_reads::{Generations, GrantKeys, NodeSet, Sessions};
+use veilpay_reads::{GrantKeys, Memo, NodeSet, Sessions};
 
 use super::Evidence;
 
@@ -57,6 +56,8 @@ pub(super) enum Access {
 /// Whether the ciphertexts are the accepted ones.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Proof {
+    /// If a quorum has signed these roots. The checker settles that for a whole batch at once.
+    IfSigned(Vec<(B256, Signature)>),
     /// If operators' lists have settled these digests.
     IfListed(Vec<Vote>),
     /// If the ledger has recorded these roots.
@@ -65,7 +66,19 @@ pub(super) enum Proof {
     Fails(Refused),
 }
 
+impl Proof {
+    pub(super) fn accepted(holds: bool) -> Self {
+        if holds { Self::Holds } else { Self::Fails(Refused::NotAccepted) }
+    }
+}
+
 impl CheckedBatch {
+    /// Those of its reads and of its accusations.
+    pub(super) fn proofs(&mut self) -> impl Iterator<Item = &mut Proof> {
+        let of_reads = self.reads.iter_mut().map(|read| &mut read.proof);
+        of_reads.chain(self.accusations.iter_mut().map(|(_, proof)| proof))
+    }
+
     /// For each ask, in order. Whatever has not been established is refused.
     pub fn verdicts(&self) -> Vec<Result<Job, Refused>> {
         let verdict = |read: &CheckedRead| match (&read.access, &read.proof) {
@@ -101,12 +114,12 @@ impl CheckedBatch {
 pub struct Checker {
     sessions: Sessions,
     /// Who signed each root of votes. It keeps the address, since a seat can change hands.
-    signers: Mutex<Generations<(B256, Signature), Address>>,
+    signers: Memo<(B256, Signature), Address>,
 }
 
 impl Default for Checker {
     fn default() -> Self {
-        Self { sessions: Sessions::default(), signers: Mutex::new(Generations::new(REMEMBERED_SIGNATURES)) }
+        Self { sessions: Sessions::default(), signers: Memo::new(REMEMBERED_SIGNATURES) }
     }
 }
 
@@ -119,81 +132,103 @@ impl Checker {
         asks: &[Arc<ShareAsk>],
         accusations: &[Accusation],
     ) -> CheckedBatch {
+        let permits = asks.iter().filter_map(|ask| match &ask.warrant {
+            Warrant::Permit { permit, .. } => Some(*permit),
+            Warrant::Ledger(_) => None,
+        });
+        let mut sessions = self.sessions.check_all(network, &Vec::from_iter(permits)).into_iter();
         let check = |ask: &Arc<ShareAsk>| {
-            let (id, access) = self
-                .access(network, &ask.warrant)
+            let (id, access) = access(network, &ask.warrant, &mut sessions)
                 .unwrap_or((B256::ZERO, Access::Refused(Refused::NotAllowed)));
             let proof = match access {
                 Access::Refused(refused) => Proof::Fails(refused),
-                _ => self.proof(network, ask.warrant.handles(), &ask.values),
+                _ => proof(ask.warrant.handles(), &ask.values),
             };
             CheckedRead { job: Job { id, ask: ask.clone() }, access, proof }
         };
         let accusations = accusations.iter().filter_map(|it| self.accusation(network, it)).collect();
-        CheckedBatch { block, judged_at: 0, reads: asks.iter().map(check).collect(), accusations }
-    }
+        let mut batch =
+            CheckedBatch { block, judged_at: 0, reads: asks.iter().map(check).collect(), accusations };
 
-    fn access(&self, network: &Network, warrant: &Warrant) -> Option<(RequestId, Access)> {
-        match warrant {
-            Warrant::Permit { permit, read } => {
-                read.check_sizes().ok()?;
-                let session = self.sessions.check(network, permit)?;
-                let keys = GrantKeys::of(&permit.permit, read);
-                Some((read.id(session.id()), Access::IfGranted(session.into(), keys)))
-            }
-            Warrant::Ledger(request) => {
-                request.read().check_sizes().ok()?;
-                Some((request.id(network), Access::IfTaken))
+        let signed =
+            batch.proofs().flat_map(|it| if let Proof::IfSigned(roots) = it { &roots[..] } else { &[] });
+        let mut seats = self.seats(network, &Vec::from_iter(signed.copied())).into_iter();
+        for proof in batch.proofs() {
+            if let Proof::IfSigned(roots) = proof {
+                let voters =
+                    seats.by_ref().take(roots.len()).flatten().fold(NodeSet::default(), NodeSet::with);
+                *proof = Proof::accepted(voters.len() >= network.operators.threshold);
             }
         }
-    }
-
-    fn proof(&self, network: &Network, handles: &[Handle], values: &Values) -> Proof {
-        let digests = values.digests();
-        let each = || handles.iter().zip(&digests).map(|(&handle, &digest)| Vote { handle, digest });
-        let proof = match &values.evidence {
-            _ if handles.is_empty() || digests.len() != handles.len() => None,
-            Acceptance::Listed => Some(Proof::IfListed(each().collect())),
-            Acceptance::Votes(votes) => {
-                let vote = Vote::on_list(handles, &digests);
-                let voters = votes.iter().filter_map(|proof| self.voter(network, vote, proof));
-                let voters = voters.fold(NodeSet::default(), NodeSet::with);
-                (voters.len() >= network.operators.threshold).then_some(Proof::Holds)
-            }
-            Acceptance::Checkpoints(paths) if paths.len() == handles.len() => {
-                let roots = each().zip(paths).map(|(vote, path)| Some((path.batch, path.root(vote)?)));
-                roots.collect::<Option<_>>().map(Proof::IfRecorded)
-            }
-            Acceptance::Checkpoints(_) => None,
-        };
-        proof.unwrap_or(Proof::Fails(Refused::NotAccepted))
+        batch
     }
 
     fn accusation(&self, network: &Network, accusation: &Accusation) -> Option<(Evidence, Proof)> {
-        let Accusation { handles, values, voted, proof } = accusation;
+        let Accusation { handles, values, voted, proof: shown } = accusation;
         let Vote { handle, digest: accepted } = Vote::on_list(handles, &values.digests());
         let voted: Digest = Some(*voted).filter(|&voted| voted != accepted)?;
         let evidence = Evidence {
-            operator: self.voter(network, Vote { handle, digest: voted }, proof)?,
+            operator: self.seats(network, &[(shown.root(Vote { handle, digest: voted })?, shown.signature)])
+                [0]?,
             address: None,
             handle,
             list: if handles.len() > 1 { handles.clone() } else { Vec::new() },
             accepted,
             voted,
-            path: proof.path.as_chunks().0.iter().map(B256::from).collect(),
-            signature: proof.signature,
+            path: shown.path.as_chunks().0.iter().map(B256::from).collect(),
+            signature: shown.signature,
         };
-        Some((evidence, self.proof(network, handles, values)))
+        Some((evidence, proof(handles, values)))
     }
 
-    /// The seat of the operator that signed the vote, if one did.
-    fn voter(&self, network: &Network, vote: Vote, proof: &VoteProof) -> Option<usize> {
-        let key @ (root, signature) = (proof.root(vote)?, proof.signature);
-        if let Some(&signer) = self.signers.lock().get(&key) {
-            return network.operator_index(signer);
-        }
-        let seat = SignedVotes::voter_of_root(network, root, &signature)?;
-        self.signers.lock().insert(key, network.operators[seat].address);
-        Some(seat)
+    /// The seat of the operator that signed each root, if one did.
+    fn seats(&self, network: &Network, signed: &[(B256, Signature)]) -> Vec<Option<usize>> {
+        let seated = |signer: Option<Address>| signer.filter(|&it| network.operator_index(it).is_some());
+        let recover =
+            |new: &[_]| SignedVotes::signers_of_roots(network, new).into_iter().map(seated).collect();
+        self.signers.get_all(signed, recover).into_iter().map(|it| network.operator_index(it?)).collect()
     }
+}
+
+/// A permit takes the next of `sessions`.
+fn access(
+    network: &Network,
+    warrant: &Warrant,
+    sessions: &mut impl Iterator<Item = Option<Session>>,
+) -> Option<(RequestId, Access)> {
+    match warrant {
+        Warrant::Permit { permit, read } => {
+            let session = sessions.next()??;
+            read.check_sizes().ok()?;
+            let keys = GrantKeys::of(&permit.permit, read);
+            Some((read.id(session.id()), Access::IfGranted(session.into(), keys)))
+        }
+        Warrant::Ledger(request) => {
+            request.read().check_sizes().ok()?;
+            Some((request.id(network), Access::IfTaken))
+        }
+    }
+}
+
+fn proof(handles: &[Handle], values: &Values) -> Proof {
+    let digests = values.digests();
+    let each = || handles.iter().zip(&digests).map(|(&handle, &digest)| Vote { handle, digest });
+    let proof = match &values.evidence {
+        _ if handles.is_empty() || digests.len() != handles.len() => None,
+        Acceptance::Listed => Some(Proof::IfListed(each().collect())),
+        Acceptance::Votes(votes) => {
+            let (vote, mut roots) = (Vote::on_list(handles, &digests), Vec::with_capacity(votes.len()));
+            for alike in votes.chunk_by(|a, b| a.path == b.path) {
+                let root = alike[0].root(vote);
+                roots.extend(alike.iter().filter_map(|it| Some((root?, it.signature))));
+            }
+            Some(Proof::IfSigned(roots))
+        }
+        Acceptance::Checkpoints(paths) if paths.len() == handles.len() => {
+            let roots = each().zip(paths).map(|(vote, path)| Some((path.batch, path.root(vote)?)));
+            roots.collect::<Option<_>>().map(Proof::IfRecorded)
+        }
+        Acceptance::Checkpoints(_) => None,
+    };
+    proof.unwrap_or(Proof::accepted(false))
 }

@@ -155,10 +155,9 @@ impl Judge {
             };
         }
         self.roots.extend(&roots);
-        let proofs = batch.reads.iter_mut().map(|read| &mut read.proof);
-        for proof in proofs.chain(batch.accusations.iter_mut().map(|(_, proof)| proof)) {
+        for proof in batch.proofs() {
             if let Proof::IfRecorded(claimed) = proof {
-                *proof = accepted(claimed.iter().all(|(batch, root)| roots.get(batch) == Some(root)));
+                *proof = Proof::accepted(claimed.iter().all(|(batch, root)| roots.get(batch) == Some(root)));
             }
         }
     }
@@ -186,15 +185,17 @@ impl Judge {
     fn check_proof(&self, proof: &mut Proof, tally: &Tally) {
         match proof {
             Proof::IfListed(votes) => {
-                *proof = accepted(votes.iter().all(|vote| tally.accepted(vote.handle) == Some(vote.digest)));
+                *proof = Proof::accepted(
+                    votes.iter().all(|vote| tally.accepted(vote.handle) == Some(vote.digest)),
+                );
             }
             Proof::IfRecorded(claimed) => {
                 claimed.retain(|&(batch, root)| self.roots.get(batch) != Some(root));
                 if claimed.is_empty() || claimed.iter().any(|&(batch, _)| self.roots.get(batch).is_some()) {
-                    *proof = accepted(claimed.is_empty());
+                    *proof = Proof::accepted(claimed.is_empty());
                 }
             }
-            Proof::Holds | Proof::Fails(_) => {}
+            Proof::IfSigned(_) | Proof::Holds | Proof::Fails(_) => {}
         }
     }
 
@@ -206,10 +207,6 @@ impl Judge {
 
 fn verdict(is_allowed: bool) -> Access {
     if is_allowed { Access::Allowed { is_public: false } } else { Access::Refused(Refused::NotAllowed) }
-}
-
-fn accepted(holds: bool) -> Proof {
-    if holds { Proof::Holds } else { Proof::Fails(Refused::NotAccepted) }
 }
 
 fn unknown_batches(proof: &Proof) -> impl Iterator<Item = BatchId> {

@@ -15,7 +15,7 @@ use super::service::Service;
 use super::workers::payer_of;
 use crate::{CheckedBatch, Findings, LookUp};
 
-/// A stranger pays a limb for so many bytes too, since signatures take time whether or not they are right.
+/// A stranger pays a limb for so many bytes too, and for each vote, since signatures take time even if they are wrong.
 const BYTES_PER_LIMB: u64 = 128;
 /// Even an empty batch costs this much.
 const LIMBS_PER_BATCH: u64 = 4;
@@ -32,14 +32,18 @@ impl Service {
         let (class, block): (Class, u64) = wire::decode(&body).map_err(Refusal::bad_call)?;
         self.wait_for(block).await;
         let (mut turn, service) = (self.workers.turn(caller, class).await, self.clone());
-        let for_bytes = if turn.payer.is_none() { body.len() as u64 / BYTES_PER_LIMB } else { 0 };
+        let if_stranger = u64::from(turn.payer.is_none());
         let begin = move |limbs: &mut u64| {
-            *limbs = LIMBS_PER_BATCH + for_bytes;
+            *limbs = LIMBS_PER_BATCH + if_stranger * body.len() as u64 / BYTES_PER_LIMB;
             let call: AskShares = veilpay_node::decode_call(&body)?;
             if !call.fits() {
                 return Err(Refusal::bad_call("the batch is too large"));
             }
-            *limbs += call.asks.iter().map(|ask| ask.cost()).sum::<u64>();
+            *limbs += call
+                .asks
+                .iter()
+                .map(|ask| ask.cost() + if_stranger * ask.values.votes().len() as u64)
+                .sum::<u64>();
             let mut batch =
                 service.checker.check(&service.ctx.sitting(), block, &call.asks, &call.accusations);
             Ok(match service.examine(&mut batch) {
