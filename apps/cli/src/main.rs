@@ -77,6 +77,8 @@ enum Task {
     /// Run a firm: hire, pay, read totals, grant auditors
     #[command(subcommand)]
     Payroll(payroll::command::Command),
+    /// Make the pay that your employer's link stands for yours
+    Claim(payroll::links::ClaimArgs),
     /// Open your payslip
     Payslip(payroll::worker::PayslipArgs),
     /// Take an advance against your credit limit, or see how much is left
@@ -116,6 +118,7 @@ impl Task {
             Self::Status(args) => status::run(args, output).await,
             Self::Down(args) => local::down(args, output).await,
             Self::Payroll(command) => payroll::run(command, output).await,
+            Self::Claim(args) => payroll::links::claim(args, output).await,
             Self::Payslip(args) => payroll::worker::payslip(args, output).await,
             Self::Advance(args) => payroll::worker::advance(args, output).await,
             Self::Collect(args) => payroll::worker::collect(args, output).await,

@@ -10,7 +10,7 @@ sol!(
 );
 
 pub use Contract::{
-    Claim, Cover, Entry, Officers, Payment, Period, Posting as Row, Rates, Request, Run, Worker,
+    Claim, Cover, Entry, Link, Officers, Payment, Period, Posting as Row, Rates, Request, Run, Worker,
 };
 pub use {Payments::Batch, Records::Standing};
 

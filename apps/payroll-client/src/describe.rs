@@ -112,6 +112,7 @@ impl Job {
         match self {
             Self::Hire { rows, .. } => of(rows),
             Self::SetTerms(rows) => of(rows),
+            Self::NewLinks(rows) => of(rows),
             Self::Roster(it) => {
                 of(&mut it.hires).into_iter().chain(of(&mut it.changes)).chain(&mut it.leavers).collect()
             }
@@ -199,6 +200,9 @@ impl Job {
                 of_payees(payees)
             ),
             Self::Dismiss(_) => format!("Dismiss {}.", workers(count)),
+            Self::NewLinks(_) => {
+                format!("Give {} a new link. Whoever has a worker's link can claim its pay.", workers(count))
+            }
             Self::GrantAuditor { auditor, runs } => {
                 format!(
                     "Let {auditor} read the totals of run {}.",
@@ -252,7 +256,7 @@ fn of_call(call: Call, rates: &Rates) -> Result<String, Error> {
 
 fn of_hires(file: &[Row<Newcomer>], takes_back: bool, facts: &[WorkerFacts]) -> Description {
     let (mut rows, mut salaries) = (Vec::new(), Vec::new());
-    for (Row { worker, value: Newcomer { name, terms, number, raise, dated }, .. }, now) in
+    for (Row { worker, value: Newcomer { name, terms, number, raise, dated, link }, .. }, now) in
         file.iter().zip(facts)
     {
         let mut row = Effect { name: name.clone(), ..now.effect(*worker) };
@@ -260,6 +264,8 @@ fn of_hires(file: &[Row<Newcomer>], takes_back: bool, facts: &[WorkerFacts]) -> 
             salaries.push(terms.salary);
             row.amounts.push(("salary", terms.salary.into()));
             row.texts.extend(of_profile(Some(number).filter(|it| !it.is_empty()), *raise, *dated));
+            row.texts
+                .extend(link.map(|_| ("address", "none, so whoever has its link claims its pay".into())));
             row.amounts.extend(terms.limit.map(|it| ("limit", it.into())));
             row.texts
                 .extend((!now.name.is_empty() && now.name != *name).then(|| ("old name", now.name.clone())));

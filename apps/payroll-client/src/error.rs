@@ -134,6 +134,28 @@ pub enum Error {
     UnknownNumber(String),
     #[error("only the employer can look staff numbers up. Approve the proposal itself, which shows them")]
     NumbersAreSealed,
+    #[error(
+        "that link is cut off, or was changed on its way. Copy the whole of it from your employer's message"
+    )]
+    LinkDamaged,
+    #[error("that link no longer works. Your employer may have replaced it, and can give you a new one")]
+    LinkVoid,
+    #[error(
+        "that link was claimed on {}. If that was not you, tell your employer at once, since somebody else gets your pay",
+        .0.strftime("%F at %R UTC")
+    )]
+    LinkClaimed(jiff::Timestamp),
+    #[error("{worker} {}, so no link can give its pay to another key", match .claimed_at {
+        Some(time) => format!("claimed its link on {}", time.strftime("%F at %R UTC")),
+        None => "has no link".into(),
+    })]
+    HasOwnKey { worker: Address, claimed_at: Option<jiff::Timestamp> },
+    #[error(
+        "these old links were claimed before they could be replaced, and any others are replaced: {}. Ask each worker \
+         whether it did that itself",
+        Vec::from_iter(.0.iter().map(Address::to_string)).join(", ")
+    )]
+    ClaimedFirst(Vec<Address>),
     #[error("{0} was never hired by this firm")]
     NotAWorker(Address),
     #[error("there is no run {0}")]
@@ -263,6 +285,9 @@ fn explain(refusal: &Refusal) -> String {
         Refusal::NotAnOutsider(it) => format!("{} belongs to the firm", it.account),
         Refusal::RevokedMeanwhile(_) => "the reader was revoked meanwhile, which voids this grant".into(),
         Refusal::InvalidKey(it) => format!("{} cannot be this worker's key", it.key),
+        Refusal::KeyHasPay(it) => format!("{} has had pay at this firm, so claim the link with a new key", it.key),
+        Refusal::NotLinkable(it) => format!("{} cannot be given a link", it.account),
+        Refusal::WrongLink(_) | Refusal::LinkWasClaimed(_) => "that link has just been claimed or replaced".into(),
         Refusal::NoToken(_) => "this firm only keeps books, and has no token".into(),
         Refusal::HasToken(_) => "this firm's treasury holds tokens, so send some to its address".into(),
         Refusal::OtherToken(it) => format!("this firm pays in {}, for good", it.token),

@@ -22,7 +22,7 @@ use crate::{
 
 const PROXY: &str = include_str!("../../../contracts/artifacts/Proxy.bin");
 pub(crate) const CALLS_PER_QUERY: usize = 64;
-const ACCOUNTS_PER_CALL: usize = 250;
+pub(crate) const ACCOUNTS_PER_CALL: usize = 250;
 pub(crate) const HANDLES_PER_REQUEST: usize = 32;
 const IN_FLIGHT: usize = 32;
 /// So often something is begun again that another change has spoiled, each time for gas.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 use veilpay_payroll_rules::{
     AMOUNT_LIMBS, AmountError, Cents, Hex, Micros, Period, PeriodName, Roster,
-    sheet::{Amounts, Items, NewTerms, Newcomer, Pay, Row},
+    sheet::{Amounts, Items, NewLink, NewTerms, Newcomer, Pay, Row},
 };
 
 use crate::{Backing, Error, Waiting, abi};
@@ -58,6 +58,8 @@ pub enum Job {
     Dismiss(#[ts(as = "Vec<Hex>")] Vec<Address>),
     /// Does those three under one approval.
     Roster(Roster),
+    /// Replaces the links of workers who have not claimed theirs.
+    NewLinks(Vec<Row<NewLink>>),
     /// Pays those who have no pay for the period.
     Pay(Payday),
     /// Takes back a payment that is still due.

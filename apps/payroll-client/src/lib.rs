@@ -26,6 +26,7 @@ mod job;
 mod journal;
 mod keyring;
 mod lineage;
+mod link;
 mod log_search;
 mod message;
 mod moving;
@@ -51,8 +52,8 @@ pub use dead_ends::is_keyless;
 pub use describe::{Check, Description, Effect, Facts, WorkerFacts};
 pub use due::{Due, DueRun, Waiting};
 pub use employer::{
-    Cancellation, Contents, Cost, Employer, Examined, Paid, ProposalFile, ProposalState, ProposalStatus,
-    Sent, StaffMember, Submitted, Work,
+    Cancellation, Contents, Cost, Employer, Enrolment, Examined, LinkStatus, Paid, ProposalFile,
+    ProposalState, ProposalStatus, Sent, StaffMember, Submitted, Work,
 };
 pub use error::Error;
 pub use firm::{Backing, Firm, Founding};
@@ -61,6 +62,7 @@ pub use history::Posting;
 pub use host::{Host, HostError, Opened, Opening, Plaintext, Plaintexts, TxLog};
 pub use job::{Job, PayPeriod, Payday, PaymentId, Withdrawal};
 pub use journal::{BookedRun, Entry as HistoryEntry, EntryKind, History, JournalLine, Sums as HistorySums};
+pub use link::Link;
 pub use message::{Message, Network, earlier_reader_secrets, reader_secret};
 pub use moving::{Intent, Move, OldBonuses, OldFirm, Predecessor, Stage, check_cutoff};
 pub use order::{Order, Percents};

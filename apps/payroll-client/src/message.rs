@@ -40,6 +40,8 @@ sol! {
     #[derive(Serialize)]
     struct PayrollReader { address account; address owner; }
     #[derive(Serialize)]
+    struct PayrollClaim { address account; address owner; }
+    #[derive(Serialize)]
     struct PayrollKey { string purpose; }
 }
 

@@ -81,6 +81,16 @@ impl Secret {
         Self::derive(self.mac(b"work", &[account.as_slice(), count.as_bytes()].concat()).as_slice())
     }
 
+    /// Gives the address of a worker who has none. It allows no guess at the staff number.
+    pub fn seed_of_account(self, number: &str, attempt: u32) -> B256 {
+        self.mac(b"hire", &[&attempt.to_be_bytes(), number.as_bytes()].concat())
+    }
+
+    /// The secret in a worker's link.
+    pub fn of_link(self, account: Address, salt: &[u8]) -> B128 {
+        B128::from_slice(&self.mac(b"join", &[account.as_slice(), salt].concat())[..16])
+    }
+
     /// Hides the secret that this one replaces from all who lack this one. Applied again, it gives that back.
     pub fn mask(self, earlier: Self) -> Self {
         Self(earlier.0 ^ B128::from_slice(&self.mac(b"link", &[])[..16]))

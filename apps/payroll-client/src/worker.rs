@@ -37,6 +37,10 @@ impl<H: Host> Worker<H> {
         Ok(Self { account: firm.account_of(address).await?, firm })
     }
 
+    pub(crate) fn at(firm: Firm<H>, account: Address) -> Self {
+        Self { firm, account }
+    }
+
     /// The net pay that a backed firm has paid, and that [`collect`](Self::collect) has not moved into its token yet. For
     /// a reader that is newer than that pay, it takes a transaction.
     pub async fn uncollected(&self) -> Result<Micros, Error> {

@@ -27,7 +27,7 @@ pub use review::{
     lost_raises, new_numbers, paid_elsewhere, plan_roster, raises_in, review_dismissals, review_hire,
     review_pay, review_terms, review_unopened, second_wallets, wrong_numbers,
 };
-pub use staff::{Raise, Staff, StaffMember};
+pub use staff::{Raise, Staff, StaffMember, number_key};
 pub use typos::means;
 pub use waiting::WaitingTax;
 pub use withholding::{OldRun, retirement_by_runs, retirement_of};

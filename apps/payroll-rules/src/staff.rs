@@ -58,7 +58,7 @@ impl StaffMember {
 }
 
 /// Spreadsheets drop leading zeros, so neither those nor capitals tell two staff numbers apart.
-pub(crate) fn number_key(number: &str) -> String {
+pub fn number_key(number: &str) -> String {
     let zeros = number.bytes().take_while(|&it| it == b'0').count();
     number[zeros.min(number.len().saturating_sub(1))..].to_lowercase().nfc().collect()
 }
@@ -96,7 +96,8 @@ impl<'a> Staff<'a> {
         }
     }
 
-    pub(crate) fn get(&self, worker: Address) -> Option<&'a StaffMember> {
+    /// Whoever was hired at this address.
+    pub fn get(&self, worker: Address) -> Option<&'a StaffMember> {
         self.by_worker.get(&worker).copied()
     }
 
@@ -105,7 +106,8 @@ impl<'a> Staff<'a> {
         self.get(worker).map_or("", |it| &it.number)
     }
 
-    pub(crate) fn bearers(&self, number: &str) -> &[&'a StaffMember] {
+    /// All who have this number, in order of hiring.
+    pub fn bearers(&self, number: &str) -> &[&'a StaffMember] {
         self.by_number.get(&number_key(number)).map_or(&[], Vec::as_slice)
     }
 

@@ -5,9 +5,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::from_str;
 use ts_rs::TS;
 use veilpay_payroll_client::{
-    Backing, Cancellation, Check, Cost, Due, Employer, Error, Examined, Firm, Founding, Funds, History, Host,
-    Order, PayPeriod, Percents, ProposalFile, ProposalStatus, RegisterLine, StaffMember, Submitted, Totals,
-    Waiting, YearLine,
+    Backing, Cancellation, Check, Cost, Due, Employer, Enrolment, Error, Examined, Firm, Founding, Funds,
+    History, Host, Job, Order, PayPeriod, Percents, ProposalFile, ProposalStatus, RegisterLine, StaffMember,
+    Submitted, Totals, Waiting, YearLine,
 };
 use veilpay_payroll_rules::{Cents, Hex, Micros, Raise};
 use wasm_bindgen::prelude::*;
@@ -22,6 +22,11 @@ pub(crate) enum Request {
     Staff(()),
     PresentStaff(()),
     Terms(#[ts(as = "Vec<Hex>")] Vec<Address>),
+    /// With links to the pages at this address.
+    Enrolments(String),
+    PlanNewLinks(#[ts(as = "Vec<Hex>")] Vec<Address>),
+    /// For this staff number.
+    PlanFreshStart(String),
     Debt(#[ts(as = "Hex")] Address),
     Treasury(()),
     Totals(u32),
@@ -77,6 +82,9 @@ pub(crate) enum Answer {
     /// Each with its salary and limit, and the raise that waits.
     PresentStaff(Vec<(StaffMember, SalaryAndLimit, Option<Raise>)>),
     Terms(Vec<(Cents, Option<Cents>)>),
+    Enrolments(Vec<Enrolment>),
+    PlanNewLinks(Job),
+    PlanFreshStart(Job),
     Debt(Option<Micros>),
     Treasury(Funds),
     Totals(Totals),
@@ -138,6 +146,9 @@ pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
             })))
         }
         Request::Terms(workers) => Answer::Terms(employer.terms(&workers).await?),
+        Request::Enrolments(pages) => Answer::Enrolments(employer.enrolments(&pages).await?),
+        Request::PlanNewLinks(workers) => Answer::PlanNewLinks(employer.plan_new_links(&workers).await?),
+        Request::PlanFreshStart(number) => Answer::PlanFreshStart(employer.plan_fresh_start(&number).await?),
         Request::Debt(worker) => Answer::Debt(employer.debt(worker).await?),
         Request::Treasury(()) => Answer::Treasury(employer.funds().await?),
         Request::Totals(run) => Answer::Totals(employer.totals(run).await?),

@@ -6,6 +6,7 @@
 mod employer;
 mod firm;
 mod host;
+mod link;
 mod moving;
 mod plan;
 #[cfg(test)]

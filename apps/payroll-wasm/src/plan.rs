@@ -124,7 +124,7 @@ async fn pay(
 }
 
 async fn hire(employer: &Employer<Page>, takes_back: bool, layout: &Layout, file: &[u8]) -> Planned {
-    let sheet = layout.newcomers(file)?;
+    let sheet = employer.identify_hires(layout.newcomers(file)?).await?;
     let job = Job::Hire { rows: sheet.rows.clone(), takes_back };
     employer.check(&job).await?;
     let review = employer.review_hire(&sheet).await?;

@@ -8,7 +8,7 @@ use veilpay_payroll_rules::{
     sheet::{Layout, Outline},
 };
 
-use crate::{employer, firm, plan, wallet, worker};
+use crate::{employer, firm, link, plan, wallet, worker};
 
 const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../web/src/generated.ts");
 
@@ -35,7 +35,7 @@ fn the_pages_have_the_present_types() {
     let mut all = Declarations::default();
     all.visit::<(employer::Request, employer::Answer, employer::NewFirm, plan::Purpose, plan::Plan)>();
     all.visit::<(firm::Request, firm::Answer, worker::Request, worker::Answer)>();
-    all.visit::<(wallet::Request, wallet::Answer)>();
+    all.visit::<(wallet::Request, wallet::Answer, link::Invitation)>();
     all.visit::<(Cutoff, EarlierPeriod, Layout, Outline)>();
     let header = "// Written by the test of apps/payroll-wasm. Change the Rust, and run that.\n".to_owned();
     let fresh =

@@ -202,9 +202,18 @@ texts: Array<[string, string]>, };
 /**
  * Each has the name of its request.
  */
-export type EmployerAnswer = { "name": string } | { "staff": Array<StaffMember> } | { "present_staff": Array<[StaffMember, [Cents, Cents | null], Raise | null]> } | { "terms": Array<[Cents, Cents | null]> } | { "debt": Micros | null } | { "treasury": Funds } | { "totals": Totals } | { "register": Array<RegisterLine> } | { "reversed": Array<RegisterLine> } | { "years": Array<YearLine> } | { "history": History } | { "outsiders": Array<Hex> } | { "cost": Cost } | { "release": null } | { "show_withdrawal": null } | { "call_off": null } | { "status": ProposalStatus } | { "cancel": Cancellation } | { "deposit_reference": [string, Array<Hex>] } | { "take_deposits": boolean } | { "name_spare": Hex | null } | { "agree_to_spare": null } | { "take_over": null } | { "revoke": boolean } | { "apply": Applied } | { "describe": Described } | { "countersign": ProposalFile } | { "finish": Applied } | { "consent": Hex };
+export type EmployerAnswer = { "name": string } | { "staff": Array<StaffMember> } | { "present_staff": Array<[StaffMember, [Cents, Cents | null], Raise | null]> } | { "terms": Array<[Cents, Cents | null]> } | { "enrolments": Array<Enrolment> } | { "plan_new_links": Job } | { "plan_fresh_start": Job } | { "debt": Micros | null } | { "treasury": Funds } | { "totals": Totals } | { "register": Array<RegisterLine> } | { "reversed": Array<RegisterLine> } | { "years": Array<YearLine> } | { "history": History } | { "outsiders": Array<Hex> } | { "cost": Cost } | { "release": null } | { "show_withdrawal": null } | { "call_off": null } | { "status": ProposalStatus } | { "cancel": Cancellation } | { "deposit_reference": [string, Array<Hex>] } | { "take_deposits": boolean } | { "name_spare": Hex | null } | { "agree_to_spare": null } | { "take_over": null } | { "revoke": boolean } | { "apply": Applied } | { "describe": Described } | { "countersign": ProposalFile } | { "finish": Applied } | { "consent": Hex };
 
-export type EmployerRequest = { "name": null } | { "staff": null } | { "present_staff": null } | { "terms": Array<Hex> } | { "debt": Hex } | { "treasury": null } | { "totals": number } | { "register": PayPeriod } | { "reversed": PayPeriod } | { "years": number } | { "history": string } | { "outsiders": null } | { "cost": Due } | { "release": Due } | { "show_withdrawal": null } | { "call_off": Waiting } | { "status": ProposalFile } | { "cancel": ProposalFile } | { "deposit_reference": [Cents, string] } | { "take_deposits": null } | { "name_spare": { spare: Hex | null, tokens_follow: boolean, } } | { "agree_to_spare": Hex } | { "take_over": { reader: Hex, } } | { "revoke": Hex } | { "apply": [Order, number | null, Array<Check>] } | { "describe": [string, Hex | null] } | { "countersign": [ProposalFile, Hex] } | { "finish": ProposalFile } | { "consent": [Hex, Hex | null, Hex] };
+export type EmployerRequest = { "name": null } | { "staff": null } | { "present_staff": null } | { "terms": Array<Hex> } | { "enrolments": string } | { "plan_new_links": Array<Hex> } | { "plan_fresh_start": string } | { "debt": Hex } | { "treasury": null } | { "totals": number } | { "register": PayPeriod } | { "reversed": PayPeriod } | { "years": number } | { "history": string } | { "outsiders": null } | { "cost": Due } | { "release": Due } | { "show_withdrawal": null } | { "call_off": Waiting } | { "status": ProposalFile } | { "cancel": ProposalFile } | { "deposit_reference": [Cents, string] } | { "take_deposits": null } | { "name_spare": { spare: Hex | null, tokens_follow: boolean, } } | { "agree_to_spare": Hex } | { "take_over": { reader: Hex, } } | { "revoke": Hex } | { "apply": [Order, number | null, Array<Check>] } | { "describe": [string, Hex | null] } | { "countersign": [ProposalFile, Hex] } | { "finish": ProposalFile } | { "consent": [Hex, Hex | null, Hex] };
+
+/**
+ * A worker who was hired without an address.
+ */
+export type Enrolment = { worker: Hex, name: string, number: string, is_employed: boolean, status: LinkStatus,
+/**
+ * Only while it is open.
+ */
+link: string | null, claimed_at: string | null, };
 
 /**
  * What an entry is of.
@@ -303,6 +312,15 @@ change: Micros, };
 export type IgnoredBy = "clerk" | "firm";
 
 /**
+ * What anybody who has a link is shown.
+ */
+export type Invitation = { firm: Hex, employer: Hex,
+/**
+ * Once it is claimed: when, and who acts for the worker now.
+ */
+claimed: [string, Hex] | null, };
+
+/**
  * The lines of an itemised payment. Its gross is the sum of the first seven.
  */
 export type Items = {
@@ -348,7 +366,7 @@ rows: Array<Row<Newcomer>>,
 /**
  * Dismissed workers may be among them.
  */
-takes_back: boolean, } } | { "set_terms": Array<Row<NewTerms>> } | { "dismiss": Array<Hex> } | { "roster": Roster } | { "pay": Payday } | { "reverse": {
+takes_back: boolean, } } | { "set_terms": Array<Row<NewTerms>> } | { "dismiss": Array<Hex> } | { "roster": Roster } | { "new_links": Array<Row<NewLink>> } | { "pay": Payday } | { "reverse": {
 /**
  * Who got it.
  */
@@ -462,6 +480,11 @@ export type Lines = { gross: Micros, federal: Micros, state: Micros, social: Mic
 repaid: Micros, net: Micros, };
 
 /**
+ * What has become of a worker's link.
+ */
+export type LinkStatus = "open" | "former_key" | "void" | "claimed";
+
+/**
  * What comes out: cents times basis points, so that nothing was rounded.
  */
 export type Micros = string;
@@ -492,6 +515,25 @@ raise?: Raise | null,
 dated?: Raise | null, };
 
 export type NewFirm = { name: string, reader: Hex, year: number, rates: Percents, backing?: Backing, } | { name: string, reader: Hex, predecessor: Hex, };
+
+/**
+ * What is public of the link with which a worker claims its pay.
+ *
+ * A file gives only an empty one, which no firm takes. So a caller who does not fill it in hires nobody.
+ */
+export type NewLink = {
+/**
+ * The worker's address follows from it.
+ */
+seed: Hex,
+/**
+ * It signs the claim.
+ */
+key: Hex,
+/**
+ * It tells the worker's links apart.
+ */
+salt: Hex, };
 
 /**
  * What is `None` stays as it is.
@@ -537,7 +579,11 @@ raise?: Raise | null,
 /**
  * The last that was set there.
  */
-dated?: Raise | null, };
+dated?: Raise | null,
+/**
+ * Only for one who has no address of its own.
+ */
+link?: NewLink | null, };
 
 /**
  * A job, or one of its bare calls as a person gives it.

@@ -9,6 +9,7 @@ import {Disclosures} from "./Disclosures.sol";
 import {EarlierSums} from "./EarlierSums.sol";
 import {Founding} from "./Founding.sol";
 import {Fundings} from "./Fundings.sol";
+import {Links} from "./Links.sol";
 import {Memos} from "./Memos.sol";
 import {Movements} from "./Movements.sol";
 import {Offices} from "./Offices.sol";
@@ -36,6 +37,7 @@ abstract contract Firm is
     Carried,
     Memos,
     Movements,
+    Links,
     Credit,
     Fundings,
     Staffing,
@@ -66,7 +68,7 @@ contract FirmReaders is Disclosures, Collecting, Module {
     constructor(bytes32 next) Module(next) {}
 }
 
-contract FirmViews is Views, Secrets, Carried, Memos, Movements, Module {
+contract FirmViews is Views, Secrets, Carried, Memos, Movements, Links, Module {
     constructor(bytes32 next) Module(next) {}
 }
 

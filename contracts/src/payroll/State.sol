@@ -12,6 +12,7 @@ import {
     Cover,
     Holder,
     Holding,
+    Link,
     Movement,
     MovementKind,
     Officers,
@@ -246,7 +247,7 @@ abstract contract State {
     uint64 internal _firstDayGivenAt;
     /// @dev See `Memos`.
     mapping(bytes32 key => bytes32 value) internal _memos;
-    /// @dev A worker's reader, or under the firm's own address the firm's, is no earlier one.
+    /// @dev Under the firm's own address: its reader is no earlier one.
     mapping(address party => bool) internal _hasNamedReader;
     /// @dev The earlier reader that such a one has replaced.
     mapping(address party => address) internal _earlierReaders;
@@ -259,6 +260,7 @@ abstract contract State {
     mapping(uint256 number => BatchRecord) internal _batches;
     Streak internal _streak;
     Movement[] internal _movements;
+    mapping(address account => Link) internal _links;
 
     /// @dev For whom the firm is calling itself. Its own address stands for all its officers.
     address internal transient _actor;
@@ -314,7 +316,7 @@ abstract contract State {
 
     function _hasEarlierReader(address account) internal view returns (bool) {
         (address reader, address owner) = (_workers[account].reader, _ownerOf(account));
-        return reader != address(0) && reader != owner && !_hasNamedReader[account]
+        return reader != address(0) && reader != owner && !_workers[account].hasNamedReader
             && !Signatures.hasKey(owner);
     }
 
@@ -373,8 +375,10 @@ abstract contract State {
     }
 
     function _readerOf(address account) internal view returns (address) {
-        if (_workers[account].reader == address(0)) return account;
-        return _hasEarlierReader(account) ? _ownerOf(account) : _workers[account].reader;
+        WorkerRecord storage worker = _workers[account];
+        (address reader, bool isNamed) = (worker.reader, worker.hasNamedReader);
+        if (reader == address(0)) return account;
+        return !isNamed && _hasEarlierReader(account) ? _ownerOf(account) : reader;
     }
 
     /// @dev The worker that an address was hired as or has recovered, or zero.

@@ -213,6 +213,8 @@ struct WorkerRecord {
     uint32 place;
     /// @dev The key that is granted the worker's values. Zero for the address that was hired.
     address reader;
+    /// @dev That is none of the `EarlierReaders`. In the reader's slot, this spares a payment a read.
+    bool hasNamedReader;
     /// @dev The key, or contract wallet, that acts for the worker. Zero likewise.
     address owner;
     /// @dev Who may become the owner. Only the owner names it.
@@ -259,6 +261,17 @@ enum Holder {
     Helper,
     /// @dev It is one of the `EarlierReaders`, and has said that they are a contract wallet's.
     Wallet
+}
+
+/// @notice What lets a worker who was hired without a key name one. See `Links`.
+struct Link {
+    address key;
+    /// @dev With this and the firm's secret, the firm's reader can work the link out again.
+    bytes5 salt;
+    /// @dev `Restores.mark` when it was set.
+    uint56 mark;
+    /// @dev In Unix seconds, or 0.
+    uint40 claimedAt;
 }
 
 /// @notice What a backed firm holds for one worker.

@@ -75,7 +75,7 @@ abstract contract WorkerKeys is EarlierReaders, Revivals {
         // In a pay file an address stands for one worker. One that was hired meanwhile keeps its meaning.
         if (_accountOf(sender) == address(0)) _recovered[sender] = account;
         // Or the former owner's key would look like an earlier reader of a spare that is a wallet.
-        _hasNamedReader[account] = true;
+        worker.hasNamedReader = true;
         (worker.owner, worker.recovery) = (sender, address(0));
         delete _heirs[account][sender];
         _voidRequests(worker);
@@ -182,7 +182,7 @@ abstract contract WorkerKeys is EarlierReaders, Revivals {
             _showAll(account, reader);
         }
         if (reader != owner) {
-            _hasNamedReader[account] = true;
+            worker.hasNamedReader = true;
             if (Signatures.hasKey(reader)) _nameAtToken(owner, reader);
             // What a key agreed to as the owner does not hold for a wallet that others sign for too.
             if (!Signatures.hasKey(owner) && _heirs[account][reader] == address(0)) {

@@ -14,6 +14,7 @@ import {EarlierSums} from "../../src/payroll/EarlierSums.sol";
 import {Founding} from "../../src/payroll/Founding.sol";
 import {Fundings} from "../../src/payroll/Fundings.sol";
 import {Holds} from "../../src/payroll/Holds.sol";
+import {Links} from "../../src/payroll/Links.sol";
 import {Memos} from "../../src/payroll/Memos.sol";
 import {Movements} from "../../src/payroll/Movements.sol";
 import {Offices} from "../../src/payroll/Offices.sol";
@@ -125,7 +126,8 @@ contract FirmRolesTest is BackedOffice {
     }
 
     function test_nobodyChangesTheFirmAlone() public {
-        bytes4[25] memory calls = [
+        bytes4[26] memory calls = [
+            Links.setLinks.selector,
             Staffing.hire.selector,
             Staffing.setTerms.selector,
             Staffing.dismiss.selector,
@@ -206,6 +208,7 @@ contract FirmRolesTest is BackedOffice {
 
     function test_whatAnyoneMaySendIsJudgedByItsArgumentsAlone() public {
         _assertAllGet(Approvals.execute.selector, Approvals.UnknownStep.selector);
+        _assertAllGet(Links.claimLink.selector, Links.WrongLink.selector);
         _assertAllGet(Approvals.relay.selector, Approvals.Expired.selector);
         _assertAllGet(Fundings.finalizeFunding.selector, Fundings.StaleTreasury.selector);
         _assertAllGet(Coverage.confirmCover.selector, Coverage.UnknownClaim.selector);

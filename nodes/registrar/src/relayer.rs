@@ -223,6 +223,8 @@ async fn signed_for(
 ) -> Result<Option<Address>, RpcError> {
     let call = ContractCalls::abi_decode(call);
     let account = match &call {
+        // The firm takes one claim of a worker, and only with its link's signature.
+        Ok(ContractCalls::claimLink(it)) => return Ok(Some(it.account)),
         Ok(ContractCalls::requestAdvance(it)) => it.request.account,
         Ok(ContractCalls::settleAdvance(it)) => {
             rpc.call(firm, &requesterOfCall { check: it.check }, Tag::Head).await?

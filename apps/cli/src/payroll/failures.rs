@@ -35,6 +35,8 @@ fn exit_of_firm(error: &FirmError) -> Exit {
         ProposalSpent | ReferenceOfBooks => Exit::BadInput,
         ProposalCancelled | ChangedSinceReview | OthersDue(_) | NoProofOfFunds => Exit::Refused,
         UnknownNumber(_) | NumbersAreSealed | NoOrder | FiguresNotShared | RatesAboveWhole => Exit::BadInput,
+        LinkDamaged => Exit::BadInput,
+        LinkVoid | LinkClaimed(_) | HasOwnKey { .. } | ClaimedFirst(_) => Exit::Refused,
         TooLateToCancel | WithdrawnTo(_) => Exit::Refused,
         KeepsChanging | TakeoverWaits(_) => Exit::Delayed,
         DebtsBeforeToken(_) | RunStopped | MayBeDrawn(_) => Exit::Refused,

@@ -9,6 +9,7 @@ mod file;
 mod first_release;
 mod founding;
 mod history;
+pub mod links;
 mod money;
 mod office;
 mod officers;
@@ -134,6 +135,8 @@ async fn run_at(firm: Firm<Native>, command: &Command, at: &party::AtFirm, outpu
             let options = RosterOptions { takes_back: *rehire, dismisses_absent: *dismiss_absent };
             office().await?.roster(file, options, review, quota).await
         }
+        Command::New(NewCommand::Links(args)) => office().await?.links(args).await,
+        Command::New(NewCommand::NewLink(args)) => office().await?.new_links(args).await,
         Command::New(NewCommand::Unignore { header, .. }) => office().await?.unignore(header).await,
         Command::New(NewCommand::Name { name, .. }) => office().await?.rename(name).await,
         &Command::New(NewCommand::CorrectMove { paid_until, deficit, yes, .. }) => match paid_until {

@@ -27,10 +27,13 @@ impl Office<'_> {
         quota: &QuotaArg,
     ) -> Result<()> {
         let sheet = file.read(Layout::newcomers)?;
+        if !self.is_approver() {
+            self.begin_review().await?;
+        }
+        let sheet = self.employer.identify_hires(sheet).await?;
         let size = sheet.rows.len();
         let job = Job::Hire { rows: sheet.rows.clone(), takes_back };
         if !self.is_approver() {
-            self.begin_review().await?;
             self.employer.check(&job).await.map_err(advise_on_hire)?;
             let found = self.employer.review_hire(&sheet).await?;
             if self.forecast(self.employer.work(&job).await?, quota).await? {
@@ -44,6 +47,7 @@ impl Office<'_> {
         }
         let sent = self.apply(&job).await?;
         let Some(now) = sent.map(|sent| sent.hires) else { return Ok(()) };
+        self.mention_links(&job);
         self.output.result(&Counted { verb: "Hired", outcome: Outcome { now, before: size - now } })
     }
 
@@ -79,6 +83,7 @@ impl Office<'_> {
         self.remember(&sheet, None).await?;
         match (self.apply(&job).await?, found.summary) {
             (Some(_), Summary::Roster { hires, changes, leavers, .. }) => {
+                self.mention_links(&job);
                 self.output.result(&Rostered { hired: hires, changed: changes, dismissed: leavers })
             }
             _ => Ok(()),

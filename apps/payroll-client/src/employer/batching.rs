@@ -7,6 +7,7 @@ const STEP_GAS: u64 = 1_200_000;
 /// The last batch may ask for the funding too.
 const PAY_STEP_GAS: u64 = 2_000_000;
 const DEBTOR_GAS: u64 = 350_000;
+pub const LINK_GAS: u64 = 35_000;
 const CARRYING_GAS: u64 = 150_000;
 const UNSUMMED_GAS: u64 = 15_000;
 
@@ -17,6 +18,7 @@ pub const TERMS: Batching = Batching { workers: 32, gas_each: 480_000, step_gas:
 /// New terms for workers who may owe an advance.
 pub const WITH_CREDIT: Batching = Batching { workers: 25, gas_each: 600_000, step_gas: STEP_GAS };
 pub const TERMS_AND_PROFILE: Batching = Batching { workers: 12, gas_each: 1_250_000, step_gas: STEP_GAS };
+pub const LINKS: Batching = Batching { workers: 200, gas_each: LINK_GAS, step_gas: STEP_GAS };
 
 #[derive(Clone, Copy)]
 pub struct Batching {
@@ -63,7 +65,15 @@ mod tests {
 
     #[test]
     fn a_step_is_as_large_as_its_gas_allows_and_no_larger() {
-        for kind in [REGULAR, ITEMISED, ITEMISED.for_debtors(true), TERMS, WITH_CREDIT, TERMS_AND_PROFILE] {
+        for kind in [
+            REGULAR,
+            ITEMISED,
+            ITEMISED.for_debtors(true),
+            TERMS,
+            WITH_CREDIT,
+            TERMS_AND_PROFILE.plus(LINK_GAS),
+            LINKS,
+        ] {
             assert_eq!(kind.within(1 << 24), kind.workers);
             for gas in (3_000_000..=1 << 24).step_by(50_000) {
                 assert!(kind.gas(kind.within(gas)) <= Some(gas));

@@ -158,7 +158,7 @@ impl<H: Host> Employer<H> {
         Ok(description)
     }
 
-    async fn is_approver(&self) -> Result<bool, Error> {
+    pub(super) async fn is_approver(&self) -> Result<bool, Error> {
         Ok(self.firm.summary().await?.officers.approver == self.firm.host.actor())
     }
 

@@ -98,9 +98,16 @@ impl<H: Host> Employer<H> {
         let is_founders = summary.officers.employer == founder && summary.officers.approver.is_zero();
         let is_firms = has_changed(&keys.firm, counts[0], is_founders);
         let mut exposed = BTreeMap::from_iter(is_firms.then_some((app, counts[0])));
+        // Before a claim, nobody had the worker's key.
+        let once = accounts.iter().zip(&counts).skip(1).filter(|(_, count)| **count == 1);
+        let once = Vec::from_iter(once.map(|(&account, _)| account));
+        let claimed = once.iter().zip(firm.links(&once).await?).filter(|(_, it)| it.claimed_at().is_some());
+        let claimed = BTreeSet::from_iter(claimed.map(|(&account, _)| account));
         for (((&account, (own, _)), record), &count) in keys.workers.iter().zip(records).zip(&counts[1..]) {
+            let is_known =
+                !claimed.contains(&account) && has_changed(own, count, record.worker.reader == account);
             let is_behind = own.present != keys.firm.present.of_worker(account, own.earlier.len());
-            if is_firms || is_behind || has_changed(own, count, record.worker.reader == account) {
+            if is_firms || is_behind || is_known {
                 exposed.insert(account, count);
             }
         }

@@ -17,6 +17,7 @@ mod funding;
 mod journal;
 mod keyring;
 mod keys;
+mod links;
 mod money;
 mod outsiders;
 mod payees;
@@ -46,6 +47,7 @@ use veilpay_payroll_rules::sheet::{Row, SheetError};
 
 pub use self::{
     examining::{Contents, Examined},
+    links::{Enrolment, LinkStatus},
     paying::Paid,
     proposals::ProposalFile,
     releasing::Cost,
@@ -240,6 +242,7 @@ impl<H: Host> Employer<H> {
             Job::SetTerms(_) | Job::Roster(_) => {
                 self.trim_reserves().await.map_err(|it| it.after(prepared.steps()))?
             }
+            Job::NewLinks(rows) => self.confirm_links(rows).await?,
             Job::AdoptToken(_) => self.confirm_adoption().await?,
             _ => {}
         }

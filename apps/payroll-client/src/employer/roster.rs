@@ -18,18 +18,18 @@ impl<H: Host> Employer<H> {
         if !sheet.lacks_addresses() {
             return Ok(sheet);
         }
-        if self.firm.summary().await?.officers.approver == self.firm.host.actor() {
-            return Err(Error::NumbersAreSealed);
-        }
+        self.refuse_approver().await?;
         Ok(sheet.identified(&Staff::new(&self.staff().await?))?)
     }
 
     /// The worker with this staff number.
     pub async fn worker_numbered(&self, number: &str) -> Result<Address, Error> {
-        if self.firm.summary().await?.officers.approver == self.firm.host.actor() {
-            return Err(Error::NumbersAreSealed);
-        }
+        self.refuse_approver().await?;
         Staff::new(&self.staff().await?).find(number).map(|it| it.worker).map_err(Error::UnknownNumber)
+    }
+
+    pub(super) async fn refuse_approver(&self) -> Result<(), Error> {
+        if self.is_approver().await? { Err(Error::NumbersAreSealed) } else { Ok(()) }
     }
 
     /// What is left to do until the staff are as a roster has them, and what may be wrong with that.
@@ -41,6 +41,8 @@ impl<H: Host> Employer<H> {
         let firm = &self.firm;
         let sheet = self.in_context(sheet.clone()).await?.under(&self.accounts(&sheet.rows).await?);
         let staff = self.staff_with_terms(|_| true).await?;
+        let (sheet, linker) =
+            self.with_new_accounts(sheet, &Staff::new(staff.iter().map(|it| &it.0))).await?;
         let records = firm.workers(&Vec::from_iter(staff.iter().map(|it| it.0.worker))).await?;
         let staff = staff.into_iter().zip(records).map(|((member, (salary, limit)), it)| Hired {
             member,
@@ -53,7 +55,8 @@ impl<H: Host> Employer<H> {
         let facts =
             RosterFacts { staff: staff.collect(), contracts, today: now.to_zoned(TimeZone::UTC).date() };
 
-        let (roster, mut review) = rules::plan_roster(&sheet, &facts, options)?;
+        let (mut roster, mut review) = rules::plan_roster(&sheet, &facts, options)?;
+        linker.inspect(|it| it.fill(&mut roster.hires));
         self.doubt_wallets(&roster.hires, &mut review).await?;
         let hires = roster.hires.iter().map(|row| (row, row.value.terms_and_profile()));
         self.refuse_long_names(hires).await?;

@@ -1,14 +1,18 @@
 //! Turning a job into the calls that do what is left of it. A second approver makes them again, so they draw on no chance.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::{Address, B256, Bytes};
 use alloy_sol_types::SolCall;
-use veilpay_payroll_rules::{Cents, sheet::Row};
+use veilpay_payroll_rules::{
+    Cents,
+    sheet::{NewLink, Row},
+};
 
 use super::{
     Employer,
-    batching::{TERMS, TERMS_AND_PROFILE, WITH_CREDIT},
+    batching::{LINK_GAS, TERMS, TERMS_AND_PROFILE, WITH_CREDIT},
+    links::setting,
 };
 use crate::{
     Error, Host, Job, Names, NewTerms, PaymentId, Proposal,
@@ -66,16 +70,17 @@ impl<H: Host> Employer<H> {
                         nameless.push((account, named));
                     }
                 }
-                let mut steps = self.staff_steps(&new, true, on).await?;
+                let links = rows.iter().filter_map(|it| Some((it.worker, it.value.link?))).collect();
+                let mut steps = self.staff_steps(&new, Some(&links), on).await?;
                 if !nameless.is_empty() {
-                    steps.extend(self.staff_steps(&nameless, false, on).await?);
+                    steps.extend(self.staff_steps(&nameless, None, on).await?);
                 }
                 Ok(steps)
             }
             Job::SetTerms(rows) => {
                 let changes =
                     self.accounts(rows).await?.into_iter().zip(rows.iter().map(|row| row.value.clone()));
-                self.staff_steps(&changes.collect::<Vec<_>>(), false, on).await
+                self.staff_steps(&changes.collect::<Vec<_>>(), None, on).await
             }
             Job::Dismiss(workers) => {
                 let accounts = Vec::from_iter(BTreeSet::from_iter(self.firm.resolve(workers).await?));
@@ -98,6 +103,7 @@ impl<H: Host> Employer<H> {
                 }
                 Ok(steps)
             }
+            Job::NewLinks(rows) => self.link_steps(rows, on).await,
             Job::AdoptToken(backing) => self.adoption_steps(*backing).await,
             Job::Pay(payday) => self.pay_steps(payday, on).await,
             Job::Reverse { worker, payment, note } => self.reversal_steps(*worker, *payment, note, on).await,
@@ -174,12 +180,14 @@ impl<H: Host> Employer<H> {
         Ok(vec![Step { calls, gas: None }])
     }
 
+    /// Only a hire has `links`, for those of its workers who have no address.
     async fn staff_steps(
         &self,
         changes: &[(Address, NewTerms)],
-        is_hire: bool,
+        links: Option<&BTreeMap<Address, NewLink>>,
         on: &Proposal,
     ) -> Result<Vec<Step>, Error> {
+        let is_hire = links.is_some();
         let accounts: Vec<_> = changes.iter().map(|(account, _)| *account).collect();
         let stored = self.firm.view_list(&accounts, |accounts| Contract::profilesOfCall { accounts }).await?;
         let sealed = in_parallel(changes.iter().zip(stored).map(async |(&(account, ref new), stored)| {
@@ -200,7 +208,7 @@ impl<H: Host> Employer<H> {
         let ended = if is_hire { BTreeSet::new() } else { self.credit_to_end(changes).await? };
 
         let batching = if sealed.iter().any(|(_, profile)| profile.is_some()) {
-            TERMS_AND_PROFILE
+            TERMS_AND_PROFILE.plus(if links.is_some_and(|it| !it.is_empty()) { LINK_GAS } else { 0 })
         } else if !is_hire && changes.iter().any(|(_, new)| new.limit.is_some()) {
             WITH_CREDIT
         } else {
@@ -216,6 +224,9 @@ impl<H: Host> Employer<H> {
             step.calls.extend(
                 (!profiles.is_empty()).then(|| Contract::setProfilesCall { profiles }.abi_encode().into()),
             );
+            let link = |account| Some((account, *links?.get(&account)?));
+            let links = Vec::from_iter(batch.iter().filter_map(|it| link(it.0.account)));
+            step.calls.extend((!links.is_empty()).then(|| setting(links.into_iter())));
             let accounts =
                 Vec::from_iter(batch.iter().map(|it| it.0.account).filter(|it| ended.contains(it)));
             step.calls.extend(

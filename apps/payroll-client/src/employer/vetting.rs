@@ -3,7 +3,7 @@
 use alloy_sol_types::SolCall;
 
 use super::{Employer, refuse};
-use crate::{Error, Host, Job, PayPeriod, Proposal, abi::Contract};
+use crate::{Error, Host, Job, PayPeriod, Proposal, abi::Contract, link::keyless};
 
 /// By so much the employer's endpoint may be ahead of the approver's.
 const LAG_S: u64 = 600;
@@ -26,7 +26,9 @@ impl<H: Host> Employer<H> {
                 Ok(refuse(rows.iter().zip(records).map(|(row, (it, was_hired_before))| {
                     let returns =
                         !takes_back && !it.worker.isEmployed && (it.worker.salaries != 0 || was_hired_before);
-                    let lost = (!is_moving && is_dead_end(row.worker)).then_some(DEAD_END);
+                    let lacks_link =
+                        row.value.link.is_some_and(|it| keyless(self.firm.address(), it.seed) != row.worker);
+                    let lost = (lacks_link || !is_moving && is_dead_end(row.worker)).then_some(DEAD_END);
                     (row, lost.or(returns.then_some("was dismissed")).map(String::from))
                 }))?)
             }

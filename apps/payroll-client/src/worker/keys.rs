@@ -172,7 +172,7 @@ impl<H: Host> Worker<H> {
     }
 
     /// A new reader agrees by its signature, unless it is the owner itself.
-    async fn consent_of(&self, reader: Address, owner: Address) -> Result<Bytes, Error> {
+    pub(crate) async fn consent_of(&self, reader: Address, owner: Address) -> Result<Bytes, Error> {
         if [owner, self.record().await?.reader].contains(&reader) {
             return Ok(Bytes::new());
         }

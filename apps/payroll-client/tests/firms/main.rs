@@ -7,6 +7,7 @@ mod former_keys;
 mod holds;
 mod interruptions;
 mod journal;
+mod links;
 mod names;
 mod payslips;
 mod pruned;

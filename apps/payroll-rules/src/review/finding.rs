@@ -97,6 +97,8 @@ pub enum Finding {
     WrongNumber { lines: Vec<Line> },
     /// Addresses that get the staff number of an earlier one.
     NewAddress { lines: Vec<Line> },
+    /// So many new workers have no address.
+    GetLinks { workers: usize },
     /// Workers whose staff number changes.
     OtherNumber { lines: Vec<Line> },
     /// Workers who get their first staff number.
@@ -227,6 +229,7 @@ impl Finding {
             | Self::OtherPeriodInTitle { .. }
             | Self::UnusualAmount { .. } => Severity::Doubt,
             Self::ZeroSalary { .. }
+            | Self::GetLinks { .. }
             | Self::NewSalary { .. }
             | Self::UnusedColumns { .. }
             | Self::NewLimit { .. }
@@ -308,6 +311,7 @@ impl Finding {
             Self::YearNotStarted { .. }
             | Self::DaysSkipped { .. }
             | Self::NotOpened
+            | Self::GetLinks { .. }
             | Self::PayDateOutsideYear { .. }
             | Self::UnusualPayDate { .. }
             | Self::OtherSpelling { .. }

@@ -69,7 +69,9 @@ pub fn review_hire(sheet: &Sheet<Terms>, facts: &HireFacts) -> Review {
     let corrected = |row: &Row<About>| {
         Some(format!("is nearly {}", near.get(&row.worker).filter(|it| facts.names.contains_key(*it))?))
     };
-    let unchecked = |row: &Row<About>| (!row.value.has_checksum).then(|| "has no checksum".into());
+    let unchecked = |row: &Row<About>| {
+        (!row.value.has_checksum && !row.value.lacks_address).then(|| "has no checksum".into())
+    };
 
     findings.extend(nobody(&new, &facts.contracts));
     let renamed = directory.lines(returning.into_iter(), |fit| fit >= Fit::Unlike);
@@ -80,6 +82,8 @@ pub fn review_hire(sheet: &Sheet<Terms>, facts: &HireFacts) -> Review {
     findings.extend(about(&new, made_up, |lines| Finding::MadeUpAddress { lines }));
     findings.extend(about(&new, large, |lines| Finding::UnusualAmount { lines }));
     findings.extend(about(&new, zero, |lines| Finding::ZeroSalary { lines }));
+    let workers = strangers.iter().filter(|it| it.value.lacks_address).count();
+    findings.extend((workers != 0).then_some(Finding::GetLinks { workers }));
     findings.extend(passed_over(sheet));
-    Review::new(summary, findings)
+    Review::new(summary, findings).with_numbers_of(sheet)
 }

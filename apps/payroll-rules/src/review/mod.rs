@@ -110,8 +110,16 @@ impl Review {
     }
 
     /// The same review, which calls workers by their staff numbers.
-    pub fn labelled(self, staff: &Staff) -> Self {
-        Self { labels: staff.labels().map(|(worker, label)| (worker.to_string(), label)).collect(), ..self }
+    pub fn labelled(mut self, staff: &Staff) -> Self {
+        self.labels.extend(staff.labels().map(|(worker, label)| (worker.to_string(), label)));
+        self
+    }
+
+    /// The same for new workers whose lines have no address.
+    fn with_numbers_of<T>(mut self, sheet: &Sheet<T>) -> Self {
+        let alone = sheet.lines.iter().filter(|it| it.value.lacks_address);
+        self.labels.extend(alone.map(|it| (it.worker.to_string(), it.value.number.clone())));
+        self
     }
 
     /// [Those of a finding](Finding::details), as the clerk is shown them.

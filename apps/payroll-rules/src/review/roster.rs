@@ -19,7 +19,9 @@ use super::{
 use crate::{
     Cents, Hex, Raise, Staff, StaffMember,
     dates::Day,
-    sheet::{About, Listing, NewTerms, Newcomer, Problem, Row, Sheet, SheetError, Terms},
+    sheet::{
+        About, Listing, NewLink, NewTerms, Newcomer, Problem, Row, Sheet, SheetError, Terms, refuse_nameless,
+    },
     staff::number_key,
 };
 
@@ -173,11 +175,9 @@ impl<'a> Planner<'a> {
                     .into(),
             );
         }
-        if former.is_none() && about.lacks_address {
-            return Err(format!(
-                "no worker has the staff number {:?}, and a new one needs an address",
-                about.number
-            ));
+        let needs_link = former.is_none() && about.lacks_address;
+        if needs_link {
+            refuse_nameless(&about.number, listing.terms.name.as_deref().unwrap_or_default())?;
         }
         let value = match bearer {
             Some(now) => {
@@ -190,6 +190,7 @@ impl<'a> Planner<'a> {
                     terms: Terms { salary: change.salary.unwrap_or(salary), limit: change.limit.or(limit) },
                     raise: change.raise.or(kept),
                     dated: change.dated.or(now.member.dated),
+                    link: None,
                 }
             }
             None => Newcomer {
@@ -201,6 +202,7 @@ impl<'a> Planner<'a> {
                 },
                 raise: None,
                 dated: None,
+                link: needs_link.then(NewLink::default),
             },
         };
         self.roster.hires.push(Row { line, worker, value });
@@ -292,6 +294,6 @@ impl<'a> Planner<'a> {
             before: salaries.into_iter().sum(),
             after: next.into_values().sum::<Cents>(),
         };
-        Review::new(summary, findings).labelled(&self.staff)
+        Review::new(summary, findings).with_numbers_of(&of_hires).labelled(&self.staff)
     }
 }

@@ -133,6 +133,12 @@ impl fmt::Display for Finding {
                 "All later pay of these staff numbers goes to a new address. Ask each worker yourself: that is how pay \
                  is stolen."
             ),
+            Self::GetLinks { workers } => {
+                write!(
+                    f,
+                    "No address: {workers} of the new workers. Each gets a link, with which it claims its pay."
+                )
+            }
             Self::OtherNumber { .. } => write!(f, "These staff numbers change."),
             Self::NewNumber { .. } => write!(f, "These workers get a staff number."),
             Self::RaisesDue { .. } => {

@@ -150,7 +150,12 @@ impl<T> Sheet<T> {
 
     /// Whether a line has only a staff number, so that the file must be [identified](Self::identified).
     pub fn lacks_addresses(&self) -> bool {
-        self.lines.iter().any(|it| it.value.lacks_address)
+        self.lone_numbers().next().is_some()
+    }
+
+    /// The staff numbers that stand alone.
+    pub fn lone_numbers(&self) -> impl Iterator<Item = &str> {
+        self.lines.iter().filter(|it| it.value.lacks_address).map(|it| it.value.number.as_str())
     }
 
     /// The same file, with the address of each staff number that stands alone. It fails for one that nobody has.
@@ -167,7 +172,7 @@ impl<T> Sheet<T> {
     }
 
     /// Each row's address, or what `find` gives for a staff number that stands alone.
-    pub(crate) fn accounts_by(&self, find: impl Fn(&str) -> Option<Address>) -> Vec<Address> {
+    pub fn accounts_by(&self, mut find: impl FnMut(&str) -> Option<Address>) -> Vec<Address> {
         let alone = self.lines.iter().filter(|it| it.value.lacks_address);
         let found: BTreeMap<_, _> =
             alone.filter_map(|it| Some((it.worker, find(&it.value.number)?))).collect();

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use super::{
     contents::Problem,
-    field::{Field, Form, Kind},
+    field::{Field, Form},
     layout::Layout,
     table::{Record, begins_as_address, clipped, quoted},
 };
@@ -109,8 +109,7 @@ impl<'a> Header<'a> {
         self.record.cells.as_ref().map_err(|&reason| problem(reason.into()))?;
         let mut columns = BTreeMap::new();
         let number = self.column_of(Field::StaffNumber, body).filter(|&it| !self.is_ignored(it));
-        let may_lack_address =
-            number.is_some() && form.texts.contains(&Field::StaffNumber) && form.kind != Kind::Hires;
+        let may_lack_address = number.is_some() && form.texts.contains(&Field::StaffNumber);
         let has_addresses = |&column: &usize| body.iter().any(|it| begins_as_address(it.text(column)));
         for field in form.fields() {
             let chosen = self.layout.columns.get(&field).filter(|name| !name.is_empty());

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use alloy_primitives::Address;
+use alloy_primitives::{Address, B256, FixedBytes};
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 
@@ -21,7 +21,7 @@ use super::{
     rows::{self, Cells},
     table::Table,
 };
-use crate::{AMOUNT_LIMBS, Cents, Raise, Staff};
+use crate::{AMOUNT_LIMBS, Cents, Hex, Raise, Staff};
 
 const HIRE: Form = Form { kind: Kind::Hires, required: Some(Salary), amounts: &[Limit], texts: &[] };
 const PROFILE: &[Field] = &[Name, FirstName, LastName, StaffNumber];
@@ -60,6 +60,25 @@ pub struct Newcomer {
     /// The last that was set there.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dated: Option<Raise>,
+    /// Only for one who has no address of its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub link: Option<NewLink>,
+}
+
+/// What is public of the link with which a worker claims its pay.
+///
+/// A file gives only an empty one, which no firm takes. So a caller who does not fill it in hires nobody.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct NewLink {
+    /// The worker's address follows from it.
+    #[ts(as = "Hex")]
+    pub seed: B256,
+    /// It signs the claim.
+    #[ts(as = "Hex")]
+    pub key: Address,
+    /// It tells the worker's links apart.
+    #[ts(as = "Hex")]
+    pub salt: FixedBytes<5>,
 }
 
 impl Newcomer {
@@ -319,6 +338,7 @@ fn newcomer(cells: &Cells) -> Result<Newcomer, String> {
         number: cells.number.clone(),
         raise: None,
         dated: None,
+        link: cells.lacks_address.then(NewLink::default),
     })
 }
 

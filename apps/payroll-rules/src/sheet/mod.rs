@@ -39,11 +39,13 @@ mod rows;
 
 mod kinds;
 
+mod links;
 mod roster;
 
 pub(crate) use self::{
     amount::Notation,
     contents::{About, Dated, Margins},
+    links::refuse_nameless,
     table::quoted,
 };
 pub use self::{
@@ -51,7 +53,7 @@ pub use self::{
     contents::{Column, IgnoredBy, Problem, Row, Sheet, SheetError},
     export::guarded,
     field::Field,
-    kinds::{Amounts, Items, NewTerms, Newcomer, Pay, Terms, bonuses, hires},
+    kinds::{Amounts, Items, NewLink, NewTerms, Newcomer, Pay, Terms, bonuses, hires},
     layout::Layout,
     opening::{MAX_BYTES, Outline},
     reader::MAX_NUMBER_BYTES,

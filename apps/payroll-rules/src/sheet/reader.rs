@@ -69,10 +69,11 @@ impl<'a> Reader<'a> {
         self.columns.get(&Field::Address).map_or_else(|| self.columns[&Field::StaffNumber], |&it| it)
     }
 
-    /// Whether a staff number is enough for a worker's line. Only a roster has lines with and without an address.
+    /// Whether a staff number is enough for a worker's line. Only files that hire have lines with and without an address.
     pub fn goes_by_number(&self) -> bool {
         self.columns.contains_key(&Field::StaffNumber)
-            && (self.form.kind == Kind::Roster || !self.columns.contains_key(&Field::Address))
+            && (matches!(self.form.kind, Kind::Hires | Kind::Roster)
+                || !self.columns.contains_key(&Field::Address))
     }
 
     pub fn text<'r>(&self, record: &'r Record, field: Field) -> &'r str {

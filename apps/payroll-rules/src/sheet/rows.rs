@@ -32,6 +32,7 @@ pub(super) struct Cells<'a> {
     pub notation: Notation,
     /// Its staff number, if it has an address too.
     pub number: String,
+    pub lacks_address: bool,
 }
 
 impl Cells<'_> {
@@ -220,7 +221,7 @@ impl<'a> Reader<'a> {
             tally.rows.push(Row {
                 line,
                 worker,
-                value: Cells { amounts, texts, notation: self.notation, number },
+                value: Cells { amounts, texts, notation: self.notation, number, lacks_address },
             });
         } else if let Some(Row { value, .. }) = tally.rows.get_mut(index).filter(|row| row.worker == worker) {
             add(&mut value.amounts, &amounts);

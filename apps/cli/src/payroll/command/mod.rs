@@ -176,6 +176,8 @@ impl Command {
         use {Change as C, NewCommand as N};
         match self {
             Self::Create { .. } => None,
+            Self::New(N::Links(args)) => Some(&args.at),
+            Self::New(N::NewLink(args)) => Some(&args.at),
             Self::Show { at }
             | Self::Fund { at, .. }
             | Self::Treasury { at }

@@ -9,7 +9,12 @@ use super::options::{OfficerArgs, PayeeArgs, QuotaArg, YearArg};
 use crate::{
     money_arg::{checksummed, micros, payee},
     payroll::{
-        file::FileArgs, history::HistoryArgs, party::AtFirm, review::ReviewArgs, selection::Selection,
+        file::FileArgs,
+        history::HistoryArgs,
+        links::{LinksArgs, NewLinkArgs},
+        party::AtFirm,
+        review::ReviewArgs,
+        selection::Selection,
         worker_arg::WorkerArg,
     },
 };
@@ -116,6 +121,10 @@ pub enum NewCommand {
         #[command(flatten)]
         at: AtFirm,
     },
+    /// List the workers who have not claimed their pay, as CSV, with their links for a mail merge
+    Links(LinksArgs),
+    /// Replace links that are not claimed, which voids the old ones
+    NewLink(NewLinkArgs),
     /// Dismiss every worker of a file, with one approval. Send any final pay first
     DismissFile {
         #[command(flatten)]
