@@ -13,7 +13,7 @@ use zeroize::Zeroizing;
 use super::v2::{self, H, TAG_BYTES};
 use super::{InputContext, InputKey, LIMB_BITS, check_width, digits};
 use crate::encoding::WORD;
-use crate::proved_limbs::{self, Opening, Statement, Witness, proved_len};
+use crate::proved_limbs::{self, Opening, Parsed, Statement, Witness, proved_len};
 use crate::range_proof::Range;
 use crate::{Ciphertext, Error, LIMB_BYTES, Result};
 
@@ -61,6 +61,31 @@ impl InputKey {
         widths: &[u8],
         context: &InputContext,
     ) -> Result<Vec<Ciphertext>> {
+        self.verify_batches(&[(batch, widths, *context)]).remove(0)
+    }
+
+    /// What [`Self::verify_batch`] gives for each. Their range proofs share one sum over the generators.
+    pub fn verify_batches(&self, batches: &[(&[u8], &[u8], InputContext)]) -> Vec<Result<Vec<Ciphertext>>> {
+        let mut parsed = Vec::new();
+        let parse = |(batch, widths, context): &(&[u8], &[u8], _)| {
+            let parts = self.parse_batch(batch, widths, context)?;
+            let first = parsed.len();
+            parsed.extend(parts);
+            Ok(first..parsed.len())
+        };
+        let places: Vec<Result<_>> = batches.iter().map(parse).collect();
+        let mut parts = proved_limbs::verify_all(&RANGE, &parsed);
+        let ciphertexts = |(place, &(_, widths, _)): (Result<std::ops::Range<usize>>, _)| {
+            let mut points = Vec::new();
+            for part in &mut parts[place?] {
+                points.extend(part.take().ok_or(Error::BadInputProof)?.points);
+            }
+            Ok(each_input(&points, widths, 2).map(|points| Ciphertext { points: points.to_vec() }).collect())
+        };
+        places.into_iter().zip(batches).map(ciphertexts).collect()
+    }
+
+    fn parse_batch(&self, batch: &[u8], widths: &[u8], context: &InputContext) -> Result<Vec<Parsed>> {
         let limbs = total_limbs(widths)?;
         let (body, given_tag) =
             batch.split_last_chunk().filter(|_| batch.len() == batch_len(limbs)).ok_or(MALFORMED)?;
@@ -82,13 +107,7 @@ impl InputKey {
             let own = proofs.split_off(..part_len(limbs) - ciphertext.len() - commitments.len())?;
             self.part(&transcript, index).parse(&[ciphertext, commitments, own].concat(), limbs)
         };
-        let parsed: Vec<_> =
-            parts.enumerate().map(parse).collect::<Option<_>>().ok_or(Error::BadInputProof)?;
-        let mut points = Vec::with_capacity(2 * limbs);
-        for part in proved_limbs::verify_all(&RANGE, &parsed) {
-            points.extend(part.ok_or(Error::BadInputProof)?.points);
-        }
-        Ok(each_input(&points, widths, 2).map(|points| Ciphertext { points: points.to_vec() }).collect())
+        parts.enumerate().map(parse).collect::<Option<_>>().ok_or(Error::BadInputProof)
     }
 
     fn prove_batch(
@@ -176,7 +195,16 @@ mod tests {
         let witness = |limbs| Witness::new(vec![7; limbs], (0..limbs).map(|_| Scalar::random(rng)).collect());
         let mut parts: Vec<_> = part_sizes(4 * WIDTHS.len()).map(witness).collect();
         cheat(&mut parts);
-        key.verify_batch(&key.prove_batch(&parts, &WIDTHS, &CONTEXT, rng), &WIDTHS, &CONTEXT).map(drop)
+        let batch = key.prove_batch(&parts, &WIDTHS, &CONTEXT, rng);
+        let alone = key.verify_batch(&batch, &WIDTHS, &CONTEXT);
+
+        // Among others it has the same verdict, and changes none of theirs.
+        let honest = key.encrypt_batch(&[(9, 2)], &CONTEXT, rng).unwrap();
+        let other = (&honest[..], &[2][..], CONTEXT);
+        let together = key.verify_batches(&[other, (&[], &[2], CONTEXT), (&batch, &WIDTHS, CONTEXT), other]);
+        let others = Ok(vec![Ciphertext::from_bytes(&honest[..2 * LIMB_BYTES]).unwrap()]);
+        assert_eq!(together, [others.clone(), Err(MALFORMED), alone.clone(), others]);
+        alone.map(drop)
     }
 
     #[test]

@@ -24,7 +24,7 @@ impl Evaluator {
         Self { key: None, decoded }
     }
 
-    /// Each job's results. Their inputs are checked as one batch, which halves the cost of each.
+    /// Each job's results. Their proofs are checked as one batch, which about halves the cost of each.
     pub fn run_all(&mut self, jobs: &[&Job], rules: &InputRules) -> Vec<Result<Vec<Computed>, Error>> {
         let inputs = self.admit(jobs, rules);
         jobs.iter().map(|job| self.evaluate(job, inputs.as_ref().map_err(Error::clone)?)).collect()
@@ -79,14 +79,22 @@ impl Evaluator {
 
     /// The results of the steps that check a proof. An input whose proof fails is zero, on every operator alike.
     fn admit(&mut self, jobs: &[&Job], rules: &InputRules) -> Result<HashMap<Handle, Ciphertext>, Error> {
-        let (mut handles, mut inputs, mut batches) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut handles, mut inputs) = (Vec::new(), Vec::new());
+        let (mut judges, mut batches) = (Vec::new(), Vec::new());
         for step in jobs.iter().flat_map(|job| &job.steps) {
             match &step.operation {
                 Operation::Input(input) => {
                     handles.push(step.result);
                     inputs.push((&input.bytes[..], input.limbs, context_of(input.app, input.sender, rules)));
                 }
-                Operation::Verdict(batch) => batches.push((step.result, batch)),
+                Operation::Verdict(batch) => {
+                    judges.push(step.result);
+                    batches.push((
+                        &batch.bytes[..],
+                        &batch.widths[..],
+                        context_of(batch.app, batch.sender, rules),
+                    ));
+                }
                 _ => {}
             }
         }
@@ -103,11 +111,8 @@ impl Evaluator {
         let verdicts = key.verify_all(&inputs).into_iter().zip(&inputs);
         let values =
             verdicts.map(|(verdict, &(_, limbs, _))| verdict.unwrap_or_else(|_| Ciphertext::zero(limbs)));
-        let judged = batches.into_iter().map(|(handle, batch)| {
-            let verdict =
-                key.verify_batch(&batch.bytes, &batch.widths, &context_of(batch.app, batch.sender, rules));
-            (handle, Ciphertext::constant(verdict.is_err().into()))
-        });
+        let verdicts = key.verify_batches(&batches).into_iter();
+        let judged = judges.into_iter().zip(verdicts.map(|it| Ciphertext::constant(it.is_err().into())));
         Ok(handles.into_iter().zip(values).chain(judged).collect())
     }
 }
