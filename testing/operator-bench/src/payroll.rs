@@ -1,16 +1,19 @@
 //! Made-up firms, the events of their paydays, and the checkpoint that each block must get.
 //!
 //! Making a proof takes far longer than checking it, so the amounts of the rounds before the measured one are constants.
-//! All workers then have the same ciphertexts, so one row's are kept for all.
+//! All workers then have the same ciphertexts, so one row's are kept for all. In the measured round, tables of one size
+//! have the same inputs. An operator gains nothing by that, since it goes by handles, which all differ.
 
 use std::{
     collections::{BTreeMap, HashMap},
     ops::Range,
+    sync::{Arc, OnceLock},
 };
 
 use alloy_primitives::{Log, U256};
 use alloy_sol_types::SolEvent;
 use anyhow::Result;
+use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -25,12 +28,19 @@ use veilpay_protocol::{
         FOOTER, RanTable, Table,
         code::{self, Step, Value},
     },
+    wire,
 };
 
 const MEASURED_ROUND: usize = 2;
 const LIMBS: u8 = 4;
 const WORKERS_PER_TABLE: usize = 50;
-const WORKERS_PER_FIRM_AND_BLOCK: usize = 2 * WORKERS_PER_TABLE;
+const WORKERS_PER_FIRM_AND_BLOCK: usize = 10 * WORKERS_PER_TABLE;
+/// As in `scenarios/national.toml`.
+const FIRMS: u32 = 25_000;
+const LARGEST_FIRM: f64 = 43_600.0;
+const ZIPF: f64 = 0.95;
+/// A proof is bound to its app, so all firms have this one. Each is its own sponsor.
+const APP: Address = Address::repeat_byte(0xa9);
 const RATES: [u16; 5] = [10_000, 1800, 520, 765, 400];
 
 /// Among a payment's 27 steps.
@@ -66,8 +76,14 @@ pub struct Payroll {
     /// By round, and then by firm and first worker.
     tables: Vec<BTreeMap<(usize, usize), Table>>,
     /// By step, what later rounds use. Hiring and paying keep different steps.
-    kept: HashMap<u8, Ciphertext>,
+    kept: HashMap<u8, Known>,
+    /// By their number of rows, less one.
+    inputs: [OnceLock<Vec<u8>>; WORKERS_PER_TABLE],
+    /// By the width and the operation, with operands named by their digests.
+    results: Mutex<HashMap<Vec<u8>, Known>>,
 }
+
+type Known = Arc<(Ciphertext, Digest)>;
 
 /// One table, with what an operator must make of it.
 struct Batch {
@@ -75,7 +91,7 @@ struct Batch {
     table: Table,
     votes: Vec<Vote>,
     /// By step, the values of its first row and of its footer.
-    values: HashMap<u8, Ciphertext>,
+    values: HashMap<u8, Known>,
 }
 
 /// One payday's blocks.
@@ -96,6 +112,8 @@ impl Payroll {
             blocks: draw_firms(blocks, payments, &mut ChaCha8Rng::seed_from_u64(seed)),
             tables: Vec::new(),
             kept: HashMap::new(),
+            inputs: std::array::from_fn(|_| OnceLock::new()),
+            results: Mutex::default(),
         })
     }
 
@@ -130,29 +148,35 @@ impl Payroll {
 
     /// A firm's tables of the next round, each of which adds to the totals of the one before.
     fn run(&self, firm: usize, tables: &[Range<usize>]) -> Vec<((usize, usize), Batch)> {
-        let inputs: Vec<_> = tables.par_iter().map(|workers| self.inputs(firm, workers)).collect();
         let mut batches = Vec::<(_, Batch)>::new();
-        for (workers, inputs) in tables.iter().zip(inputs) {
-            let before = batches.last().map(|(_, batch)| batch);
-            let call = Executor::Table { inputs: inputs.into(), ..self.call(firm, workers, before) };
-            let event = Table::event_of(self.chain_id, self.executor, address(firm), call);
-            batches.push((
-                (firm, workers.start),
-                self.evaluate(event.expect("no sum is near its bound"), before),
-            ));
+        for workers in tables {
+            let (before, inputs) =
+                (batches.last().map(|(_, batch)| batch), self.inputs(workers.len()).into());
+            let call = Executor::Table {
+                inputs,
+                label: address(firm).into_word(),
+                ..self.call(firm, workers, before)
+            };
+            let event =
+                Table::event_of(self.chain_id, self.executor, APP, call).expect("no sum is near its bound");
+            let event = TableRan { sponsor: address(firm), ..event };
+            batches.push(((firm, workers.start), self.evaluate(event, before)));
         }
         batches
     }
 
-    fn inputs(&self, firm: usize, workers: &Range<usize>) -> Vec<u8> {
+    fn inputs(&self, rows: usize) -> Vec<u8> {
         if self.tables.len() < MEASURED_ROUND {
             return Vec::new();
         }
-        let (chain_id, executor, app) = (self.chain_id, self.executor.into(), address(firm).into());
-        let rng = &mut ChaCha8Rng::seed_from_u64(workers.start as u64);
-        let amounts: Vec<_> = workers.clone().map(|_| (rng.gen_range(0..900_000), LIMBS)).collect();
-        let context = InputContext { chain_id, executor, app, sender: Address::ZERO.into() };
-        self.key.encrypt_batch(&amounts, &context, rng).expect("the amounts fit")
+        let encrypt = || {
+            let (chain_id, executor, app) = (self.chain_id, self.executor.into(), APP.into());
+            let rng = &mut ChaCha8Rng::seed_from_u64(rows as u64);
+            let amounts: Vec<_> = (0..rows).map(|_| (rng.gen_range(0..900_000), LIMBS)).collect();
+            let context = InputContext { chain_id, executor, app, sender: Address::ZERO.into() };
+            self.key.encrypt_batch(&amounts, &context, rng).expect("the amounts fit")
+        };
+        self.inputs[rows - 1].get_or_init(encrypt).clone()
     }
 
     fn call(&self, firm: usize, workers: &Range<usize>, before: Option<&Batch>) -> Executor::Table {
@@ -189,10 +213,9 @@ impl Payroll {
         }
     }
 
-    /// With the cipher's plain operations, one at a time, and so by another way than an operator's.
     fn evaluate(&self, event: TableRan, before: Option<&Batch>) -> Batch {
         let RanTable { grants, program } = RanTable::from_abi(&event).expect("the recipe is well formed");
-        let (mut own, mut votes) = (HashMap::<Handle, Ciphertext>::new(), Vec::new());
+        let (mut own, mut votes) = (HashMap::<Handle, Known>::new(), Vec::new());
         for Computation { result, operation } in program.computations {
             let earlier = |step| {
                 before.filter(|_| TOTALS.contains(&step)).map_or(&self.kept, |it| &it.values).get(&step)
@@ -200,28 +223,36 @@ impl Payroll {
             let value_of = |handle: Handle| {
                 own.get(&handle).or_else(|| earlier(handle.step()?)).expect("it came before")
             };
-            let value = match operation.map(value_of) {
-                Operation::BatchedInput(_, bytes) => {
-                    Ciphertext::from_bytes(&bytes).expect("it was just made")
-                }
-                Operation::Verdict(_) => Ciphertext::constant(0),
-                Operation::Constant(value) => Ciphertext::constant(value),
-                Add(a, b) => a.add(b),
-                Sub(a, b) => a.sub(b),
-                Mul(a, factor) => a.mul(factor),
-                Operation::Input(_) | Operation::Neg(_) | Operation::Fold(_) => {
-                    unreachable!("no recipe has this")
-                }
-            };
-            let mut bytes = value.to_bytes();
-            bytes.resize(veilpay_cipher::LIMB_BYTES * usize::from(result.limbs()), 0);
-            votes.push(Vote { handle: result, digest: Digest::of(&bytes) });
+            let value = self.apply(&operation.map(value_of), result.limbs());
+            votes.push(Vote { handle: result, digest: value.1 });
             own.insert(result, value);
         }
         let table = grants.table.clone();
         let named = [0, FOOTER].into_iter().flat_map(|row| table.handles(row, U256::MAX));
         let values = named.filter_map(|handle| handle.step().zip(own.remove(&handle))).collect();
         Batch { event, table, votes, values }
+    }
+
+    /// With the cipher's plain operations, one at a time, and so by another way than an operator's.
+    fn apply(&self, operation: &Operation<&Known>, limbs: u8) -> Known {
+        let key = wire::encode(&(limbs, operation.map(|it| it.1)));
+        if let Some(known) = self.results.lock().get(&key) {
+            return known.clone();
+        }
+        let value = match operation.map(|it| &it.0) {
+            Operation::BatchedInput(_, bytes) => Ciphertext::from_bytes(&bytes).expect("it was just made"),
+            Operation::Verdict(_) => Ciphertext::constant(0),
+            Operation::Constant(value) => Ciphertext::constant(value),
+            Add(a, b) => a.add(b),
+            Sub(a, b) => a.sub(b),
+            Mul(a, factor) => a.mul(factor),
+            Operation::Input(_) | Operation::Neg(_) | Operation::Fold(_) => {
+                unreachable!("no recipe has this")
+            }
+        };
+        let mut bytes = value.to_bytes();
+        bytes.resize(veilpay_cipher::LIMB_BYTES * usize::from(limbs), 0);
+        self.results.lock().entry(key).or_insert(Arc::new((value, Digest::of(&bytes)))).clone()
     }
 }
 
@@ -261,14 +292,15 @@ fn address(serial: usize) -> Address {
     Address::left_padding_from(&serial.to_be_bytes())
 }
 
-/// Sizes run from 5 to 5,000, evenly in their logarithm. So most firms are small, and most workers are of large ones.
+/// Half of the firms have six workers or fewer, and most workers are of large ones.
 fn draw_firms(blocks: usize, payments: usize, rng: &mut impl Rng) -> Vec<Vec<(usize, Range<usize>)>> {
     let (mut unpaid, mut firms) = (Vec::<(usize, Range<usize>)>::new(), 0..);
     let block = |_| {
         let (mut paid, mut room) = (Vec::new(), payments);
         while room > 0 {
             if paid.len() == unpaid.len() {
-                unpaid.extend(firms.next().map(|firm| (firm, 0..(5.0 * 1000f64.powf(rng.r#gen())) as usize)));
+                let size = 1.0 + LARGEST_FIRM * f64::from(rng.gen_range(1..=FIRMS)).powf(-ZIPF);
+                unpaid.extend(firms.next().map(|firm| (firm, 0..size as usize)));
             }
             let (firm, workers) = &mut unpaid[paid.len()];
             let count = workers.len().min(WORKERS_PER_FIRM_AND_BLOCK).min(room);
