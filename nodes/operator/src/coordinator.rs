@@ -19,7 +19,7 @@ use crate::{
     command::Command,
     intake::Intake,
     store::Store,
-    workers::{Crew, InputRules, Progress, Reserve, WorkerEvent, Workers},
+    workers::{Crew, InputRules, JOBS_AT_ONCE, Progress, Reserve, WorkerEvent, Workers},
 };
 
 const REPORT_EVERY: Duration = Duration::from_millis(100);
@@ -258,6 +258,7 @@ impl Coordinator {
         match event {
             WorkerEvent::Finished(report) => {
                 self.operator.status.lock().pad_s += report.pad.as_secs_f64();
+                report.ready_at.inspect(|at| self.reserve.note_pause(at.elapsed()));
                 self.engine.finish(report.job, report.results);
             }
             WorkerEvent::Late(report) => {
@@ -305,6 +306,7 @@ impl Coordinator {
 
     /// Hands out jobs for every slot and the reserve.
     fn dispatch(&mut self) -> Result<()> {
+        let mut jobs = Vec::new();
         while self.reserve.wants_job(&self.crew, self.engine.running_jobs())
             && !self.crew.is_led_by_another
             && self.catch_up.may_work(&self.engine)
@@ -312,7 +314,13 @@ impl Coordinator {
             && let Some(job) = self.engine.next_job()?
         {
             self.reserve.note_job(job.work_us());
-            self.workers.send(job, self.settings.mode);
+            jobs.push(job);
+            if jobs.len() == JOBS_AT_ONCE {
+                self.workers.send(std::mem::take(&mut jobs), self.settings.mode);
+            }
+        }
+        if !jobs.is_empty() {
+            self.workers.send(jobs, self.settings.mode);
         }
         let pause = std::mem::replace(&mut self.busy_since, Instant::now()).elapsed();
         self.reserve.note_pause(pause);

@@ -11,8 +11,13 @@ mod remote;
 mod reserve;
 mod roster;
 mod threads;
+mod timetable;
 
-use std::{io, time::Duration};
+use std::{
+    io,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use alloy_primitives::keccak256;
 use anyhow::{Context as _, Result};
@@ -24,6 +29,7 @@ use veilpay_scheduler::{Assignment, Computed, Job, JobId};
 
 pub use self::{
     lead::Progress,
+    loaders::JOBS_AT_ONCE,
     pad::cpu_time,
     remote::{WorkerArgs, run_worker},
     reserve::Reserve,
@@ -81,6 +87,9 @@ pub struct Report {
     pub results: Vec<Computed>,
     /// As measured.
     pub pad: Duration,
+    /// When both its pad and its arithmetic had ended, if that was in this process.
+    #[serde(skip)]
+    pub ready_at: Option<Instant>,
 }
 
 /// The workers that are at hand, and deliver.
@@ -112,7 +121,7 @@ pub enum WorkerEvent {
 
 /// The channels need no bound of their own, since the coordinator keeps within [`Crew::room`] and its reserve.
 pub struct Workers {
-    loaders: crossbeam_channel::Sender<(Assignment, PadMode)>,
+    loaders: crossbeam_channel::Sender<(Vec<Assignment>, PadMode)>,
     events: mpsc::UnboundedReceiver<WorkerEvent>,
     while_fit: watch::Sender<Progress>,
 }
@@ -147,16 +156,18 @@ impl Workers {
                 reserve: RESERVE_PER_SLOT * slots,
                 ..Crew::default()
             }));
-            let finished = tell.clone();
-            let tasks =
-                threads::spawn(slots, move |(), report| _ = finished.send(WorkerEvent::Finished(report)))?;
-            loaders::spawn(slots, store, rules, &tell, move |task| _ = tasks.send(((), task)))?
+            let (finished, threads) = (tell.clone(), Arc::new(threads::Slots::start(slots)?));
+            loaders::spawn(slots, store, rules, &tell, move |task| {
+                let finished = finished.clone();
+                threads.run(task, move |report| _ = finished.send(WorkerEvent::Finished(report)));
+            })?
         };
         Ok(Self { loaders, events, while_fit })
     }
 
-    pub fn send(&self, assignment: Assignment, mode: PadMode) {
-        _ = self.loaders.send((assignment, mode));
+    /// One thread loads them all, so send up to [`JOBS_AT_ONCE`].
+    pub fn send(&self, assignments: Vec<Assignment>, mode: PadMode) {
+        _ = self.loaders.send((assignments, mode));
     }
 
     /// Call it several times a second while this process can do its work. Otherwise a standby takes over.

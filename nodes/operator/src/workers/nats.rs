@@ -296,7 +296,8 @@ mod tests {
             loop {
                 let message = match timeout(HEARTBEAT_EVERY, probes.next()).await {
                     Ok(probe) => {
-                        let report = Report { job: PROBE, results: Vec::new(), pad: Duration::ZERO };
+                        let report =
+                            Report { job: PROBE, results: Vec::new(), pad: Duration::ZERO, ready_at: None };
                         ToCoordinator::Report(1, decode_task(&probe.unwrap().payload).unwrap().0, report)
                     }
                     Err(_) => {
@@ -344,7 +345,12 @@ mod tests {
         };
         let (epoch, time) =
             (Epoch { owner: B256::repeat_byte(11), process: 12 }, Duration::from_millis(1300));
-        let report = Report { job: 8, results: vec![Computed { handle, ciphertext: bytes }], pad: time };
+        let report = Report {
+            job: 8,
+            results: vec![Computed { handle, ciphertext: bytes }],
+            pad: time,
+            ready_at: None,
+        };
         let back = [
             ToCoordinator::Heartbeat(Heartbeat { worker: 14, threads: 15, cpu: time }),
             ToCoordinator::Report(14, epoch, report),

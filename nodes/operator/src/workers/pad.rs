@@ -1,31 +1,16 @@
 //! The pad makes each operation cost what real FHE might. It comes on top of the real arithmetic.
 
-use std::{
-    hint::black_box,
-    time::{Duration, Instant},
-};
+use std::{hint::black_box, time::Duration};
 
 use rustix::time::{ClockId, clock_gettime};
-
-use crate::PadMode;
 
 /// Some ten microseconds of work between two looks at the clock.
 const ROUNDS: u32 = 8000;
 
 /// Pays at least `cost`, and returns what it measured.
-pub fn pay(mode: PadMode, cost: Duration) -> Duration {
-    match mode {
-        PadMode::Cpu => burn(cost),
-        PadMode::Wait => {
-            let start = Instant::now();
-            std::thread::sleep(cost);
-            start.elapsed()
-        }
-    }
-}
-
+///
 /// The thread's CPU clock stands still while others have the core, so a busy machine gives no discount.
-fn burn(cost: Duration) -> Duration {
+pub fn burn(cost: Duration) -> Duration {
     let start = cpu_time(ClockId::ThreadCPUTime);
     let (mut burnt, mut state) = (Duration::ZERO, 1_u64);
     while burnt < cost {
@@ -47,14 +32,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_the_cpu_mode_uses_the_core() {
-        let cost = Duration::from_millis(50);
-        let used = |mode| {
-            let start = cpu_time(ClockId::ThreadCPUTime);
-            assert!(pay(mode, cost) >= cost);
-            cpu_time(ClockId::ThreadCPUTime) - start
-        };
-        assert!(used(PadMode::Cpu) >= cost);
-        assert!(used(PadMode::Wait) < cost / 2);
+    fn a_pad_that_is_burnt_uses_the_core() {
+        let (cost, start) = (Duration::from_millis(50), cpu_time(ClockId::ThreadCPUTime));
+        assert!(burn(cost) >= cost);
+        assert!(cpu_time(ClockId::ThreadCPUTime) - start >= cost);
     }
 }

@@ -9,14 +9,14 @@ use veilpay_protocol::wire;
 
 use super::{
     cpu_time,
-    nats::{self, Epoch, TO_COORDINATOR, ToCoordinator},
+    nats::{self, TO_COORDINATOR, ToCoordinator},
     roster::{HEARTBEAT_EVERY, Heartbeat, WorkerId},
-    threads,
+    threads::Slots,
 };
 use crate::{NatsSettings, settings::cores};
 
 /// Tasks beyond this many for each thread were long since given to others, and are dropped.
-const QUEUED_PER_THREAD: usize = 4;
+const HELD_PER_THREAD: usize = 8;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct WorkerArgs {
@@ -36,8 +36,7 @@ pub async fn run_worker(args: WorkerArgs, shutdown: CancellationToken) -> Result
     };
     let mut messages = client.subscribe(nats::to_worker(worker)).await?;
     let (finished, mut reports) = mpsc::unbounded_channel();
-    let mut tasks =
-        Some(threads::spawn(slots, move |epoch: Epoch, report| _ = finished.send((epoch, report)))?);
+    let mut tasks = Some((Slots::start(slots)?, finished));
     let mut heartbeats = tokio::time::interval(HEARTBEAT_EVERY);
     heartbeats.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     tracing::info!(worker, threads = slots, "worker ready");
@@ -50,7 +49,10 @@ pub async fn run_worker(args: WorkerArgs, shutdown: CancellationToken) -> Result
             }
             Some(message) = messages.next() => {
                 match (nats::decode_task(&message.payload), &tasks) {
-                    (Ok(task), Some(tasks)) if tasks.len() < QUEUED_PER_THREAD * slots => _ = tasks.send(task),
+                    (Ok((epoch, task)), Some((threads, finished))) if threads.held() < HELD_PER_THREAD * slots => {
+                        let finished = finished.clone();
+                        threads.run(task, move |report| _ = finished.send((epoch, report)));
+                    }
                     (Ok(_), _) => {}
                     (Err(error), _) => tracing::warn!(%error, "cannot read a task"),
                 }

@@ -1,7 +1,8 @@
-//! How many jobs wait at the workers, for the times when the coordinator hands out none. There is no IO or clock here.
+//! How many jobs wait at the workers, for the times when the coordinator hears of no result or hands out no job.
 //!
 //! Every such job delays more urgent ones that come later. So there are only enough for a pause as long as the recent
 //! ones, which grow with the load, and when the machine is shared. A small operator has none.
+//! There is no IO or clock here.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -10,7 +11,7 @@ use veilpay_scheduler::LARGE_JOB_US;
 use super::Crew;
 
 /// The most that a job waits behind the reserve.
-const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 const HALF_LIFE: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
@@ -67,7 +68,7 @@ mod tests {
         assert_eq!(fill(&mut reserve, 1000, 1000), 1498);
         assert_eq!(fill(&mut reserve, 1000, 1200), 1498, "what has been used is replaced");
         reserve.note_pause(Duration::from_secs(60));
-        assert_eq!(fill(&mut reserve, 1000, 0), 1998);
+        assert_eq!(fill(&mut reserve, 1000, 0), 3498);
         assert!(!reserve.wants_job(&Crew { slots: 1000, room: 1000, reserve: 5, ..Crew::default() }, 1005));
         assert_eq!(fill(&mut reserve, 1, 0), 1, "nothing stands between a lone slot and a payslip");
         reserve.fade(10 * HALF_LIFE);

@@ -1,36 +1,48 @@
-//! One thread for each slot, which pays the pad.
+//! The slots of one process. A job pays its pad in a slot, while a few other threads do its arithmetic.
 //!
-//! Meanwhile a few other threads do the arithmetic. Proofs are much cheaper to check together, so if the pad is long, they
-//! take many jobs at once.
+//! A slot that burns its pad is a thread. Slots that only wait share one [`Timetable`]. Proofs are much cheaper to check
+//! together, so if the pad is long, the threads for the arithmetic take many jobs at once.
 
-use std::{cell::Cell, io, sync::Arc, time::Duration};
+use std::{
+    cell::Cell,
+    io,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
 
 use crossbeam_channel::{Receiver, Sender};
 use parking_lot::Mutex;
 use rustix::time::ClockId;
 use veilpay_node::process::give_way;
+use veilpay_protocol::Operation;
+use veilpay_scheduler::Step;
 
-use super::{Report, Task, cpu_time, decoded::Decoded, evaluate::Evaluator, pad};
+use super::{Report, Task, cpu_time, decoded::Decoded, evaluate::Evaluator, pad, timetable::Timetable};
 use crate::{PadMode, settings::cores};
 
-/// Workers yield to everything else on their machine, since a late block or vote delays more than a late job. A
-/// slot whose pad only waits does not: it stands for a core elsewhere, and waking late would lengthen its pad.
+/// Workers yield to everything else on their machine, since a late block or vote delays more than a late job. Those
+/// whose pad only waits do not, since they stand for cores elsewhere.
 const NICENESS: i32 = 10;
 const AFTER_FAILURE: Duration = Duration::from_secs(1);
 const GATHER_FOR: Duration = Duration::from_millis(20);
 const MAX_BATCH_JOBS: usize = 32;
+/// About ten tables of 50 payments, or 20 ms. More would save little, and hold up the batch's other jobs.
+const MAX_BATCH_PROOF_BYTES: usize = 256 << 10;
 const SLOTS_PER_BATCHER: usize = 32;
 /// A shorter pad would not hide the wait for a batch, or would leave the batchers too much to do.
 const LEAST_PAD_TO_BATCH: Duration = Duration::from_millis(40);
 const LEAST_PAD_PER_STEP: Duration = Duration::from_millis(3);
-/// A slot whose arithmetic is this many jobs behind waits for it.
-const UNDONE_PER_SLOT: usize = 4;
 
-/// A job that has begun. Its slot and a thread for the arithmetic each hold it, and the last to let go reports it.
+/// A job that has come. Its slot and a thread for the arithmetic each hold it, and the last to let go reports it.
 struct Running {
     report: Report,
     on_report: Option<Box<dyn FnOnce(Report) + Send>>,
 }
+
+type Shared = Arc<Mutex<Running>>;
 
 impl Drop for Running {
     fn drop(&mut self) {
@@ -43,73 +55,103 @@ impl Drop for Running {
 
 struct Request {
     task: Task,
-    running: Arc<Mutex<Running>>,
-    /// That of its slot.
-    borrowed: Arc<Mutex<Duration>>,
+    running: Shared,
 }
 
-/// Each task goes in with a `Label` that comes back with its report. The threads end with the sender.
-pub fn spawn<Label: Send + 'static>(
-    slots: usize,
-    on_report: impl Fn(Label, Report) + Clone + Send + 'static,
-) -> io::Result<Sender<(Label, Task)>> {
-    let (sender, tasks) = crossbeam_channel::unbounded::<(Label, Task)>();
-    let (decoded, most) = (Decoded::default(), UNDONE_PER_SLOT * slots);
-    let batchers = spawn_pool("batcher", slots.div_ceil(SLOTS_PER_BATCHER), most, &decoded, gather)?;
-    let soloists = spawn_pool("soloist", slots, most, &decoded, |it| Some(vec![it.recv().ok()?]))?;
-    for _ in 0..slots {
-        let slot = Slot { batchers: batchers.clone(), soloists: soloists.clone(), borrowed: Arc::default() };
-        let (tasks, on_report) = (tasks.clone(), on_report.clone());
-        std::thread::Builder::new().name("slot".into()).spawn(move || {
-            for (label, task) in tasks {
-                let on_report = on_report.clone();
-                slot.run(task, Box::new(move |report| on_report(label, report)));
-            }
-        })?;
-    }
-    Ok(sender)
-}
-
-struct Slot {
+/// The threads end once this is dropped and its jobs are done. Its owner bounds how many jobs it holds.
+pub struct Slots {
+    count: usize,
     batchers: Sender<Request>,
     /// For jobs that cannot wait for a batch.
     soloists: Sender<Request>,
-    /// What its jobs' arithmetic has taken on other threads since its last pad.
-    borrowed: Arc<Mutex<Duration>>,
+    /// Started by the first job that needs them.
+    burners: OnceLock<Sender<(Duration, Shared)>>,
+    timetable: Timetable<Shared>,
+    /// The arithmetic of waiting slots' jobs that no slot has been charged for yet.
+    borrowed_ns: Arc<AtomicU64>,
+    held: Arc<AtomicUsize>,
 }
 
-impl Slot {
-    /// Returns once the pad is paid. To wait for the arithmetic too would idle the slot whenever a batch is late.
-    fn run(&self, task: Task, on_report: Box<dyn FnOnce(Report) + Send>) {
-        let (job, mode, cost) = (task.job.id, task.mode, Duration::from_micros(task.job.pad_us()));
-        give_way_in(mode);
-        // The core that a waiting slot stands for would have had to do the arithmetic too.
-        let borrowed = std::mem::take(&mut *self.borrowed.lock());
-        let borrowed = if mode == PadMode::Wait { borrowed } else { Duration::ZERO };
-        let report = Report { job, results: Vec::new(), pad: Duration::ZERO };
+impl Slots {
+    pub fn start(count: usize) -> io::Result<Self> {
+        let (decoded, borrowed_ns) = (Decoded::default(), Arc::default());
+        let pool = |name, threads, take| spawn_pool(name, threads, &decoded, &borrowed_ns, take);
+        Ok(Self {
+            count,
+            batchers: pool("batcher", count.div_ceil(SLOTS_PER_BATCHER), gather)?,
+            soloists: pool("soloist", count, |it| Some(vec![it.recv().ok()?]))?,
+            burners: OnceLock::new(),
+            timetable: Timetable::start(count, end_pad)?,
+            borrowed_ns,
+            held: Arc::default(),
+        })
+    }
+
+    /// The jobs that have come and are not reported yet.
+    pub fn held(&self) -> usize {
+        self.held.load(Relaxed)
+    }
+
+    /// Jobs get their slots in the order in which they come. A slot is free once the pad is paid: to wait for the
+    /// arithmetic too would idle it whenever a batch is late.
+    pub fn run(&self, task: Task, on_report: impl FnOnce(Report) + Send + 'static) {
+        let (mode, cost, held) = (task.mode, Duration::from_micros(task.job.pad_us()), self.held.clone());
+        held.fetch_add(1, Relaxed);
+        let on_report = Box::new(move |report| {
+            held.fetch_sub(1, Relaxed);
+            on_report(report);
+        });
+        let report = Report { job: task.job.id, results: Vec::new(), pad: Duration::ZERO, ready_at: None };
         let running = Arc::new(Mutex::new(Running { report, on_report: Some(on_report) }));
         let is_long = cost >= LEAST_PAD_TO_BATCH.max(LEAST_PAD_PER_STEP * task.job.steps.len() as u32);
-        let pool = if is_long { &self.batchers } else { &self.soloists };
-        _ = pool.send(Request { task, running: running.clone(), borrowed: self.borrowed.clone() });
-        let pad = pad::pay(mode, cost + borrowed) - borrowed;
-        running.lock().report.pad = pad;
+        let pool = if is_long || (!cost.is_zero() && proof_bytes(&task) > 0) {
+            &self.batchers
+        } else {
+            &self.soloists
+        };
+        _ = pool.send(Request { task, running: running.clone() });
+        match mode {
+            PadMode::Cpu => _ = self.burners.get_or_init(|| spawn_burners(self.count)).send((cost, running)),
+            // The core that a waiting slot stands for would have had to do the arithmetic too.
+            PadMode::Wait => {
+                self.timetable.book(Duration::from_nanos(self.borrowed_ns.swap(0, Relaxed)), cost, running);
+            }
+        }
     }
+}
+
+fn end_pad(running: Shared, pad: Duration, at: Instant) {
+    let report = &mut running.lock().report;
+    (report.pad, report.ready_at) = (pad, report.ready_at.max(Some(at)));
+}
+
+fn spawn_burners(count: usize) -> Sender<(Duration, Shared)> {
+    let (sender, pads) = crossbeam_channel::unbounded::<(Duration, Shared)>();
+    for pads in std::iter::repeat_n(pads, count) {
+        let burn = move || {
+            give_way(NICENESS);
+            pads.into_iter().for_each(|(cost, running)| end_pad(running, pad::burn(cost), Instant::now()));
+        };
+        std::thread::Builder::new().name("slot".into()).spawn(burn).expect("there is a thread for each slot");
+    }
+    sender
 }
 
 /// Each thread keeps a heap of its own, so a thousand slots that did their own arithmetic would hold a gigabyte.
 fn spawn_pool(
     name: &str,
     threads: usize,
-    most_queued: usize,
     decoded: &Decoded,
+    borrowed_ns: &Arc<AtomicU64>,
     take: fn(&Receiver<Request>) -> Option<Vec<Request>>,
 ) -> io::Result<Sender<Request>> {
-    let (sender, requests) = crossbeam_channel::bounded(most_queued);
+    let (sender, requests) = crossbeam_channel::unbounded();
     let requests = Arc::new(Mutex::new(requests));
     for _ in 0..threads.min(cores()) {
         let (mut evaluator, requests) = (Evaluator::new(decoded.clone()), requests.clone());
         let batches = std::iter::from_fn(move || take(&requests.lock()));
-        let work = move || batches.for_each(|batch| run_batch(&mut evaluator, &batch));
+        let borrowed_ns = borrowed_ns.clone();
+        let work = move || batches.for_each(|batch| run_batch(&mut evaluator, batch, &borrowed_ns));
         std::thread::Builder::new().name(name.into()).spawn(work)?;
     }
     Ok(sender)
@@ -120,21 +162,40 @@ fn gather(requests: &Receiver<Request>) -> Option<Vec<Request>> {
     if requests.len() < MAX_BATCH_JOBS {
         std::thread::sleep(GATHER_FOR);
     }
-    Some([first].into_iter().chain(requests.try_iter()).take(MAX_BATCH_JOBS).collect())
+    let (mut bytes, mut batch) = (proof_bytes(&first.task), vec![first]);
+    while batch.len() < MAX_BATCH_JOBS
+        && bytes < MAX_BATCH_PROOF_BYTES
+        && let Ok(next) = requests.try_recv()
+    {
+        bytes += proof_bytes(&next.task);
+        batch.push(next);
+    }
+    Some(batch)
 }
 
-fn run_batch(evaluator: &mut Evaluator, batch: &[Request]) {
+/// Of the tables' proofs that it checks.
+fn proof_bytes(task: &Task) -> usize {
+    let bytes =
+        |step: &Step| if let Operation::Verdict(batch) = &step.operation { batch.bytes.len() } else { 0 };
+    task.job.steps.iter().map(bytes).sum()
+}
+
+fn run_batch(evaluator: &mut Evaluator, batch: Vec<Request>, borrowed_ns: &AtomicU64) {
     give_way_in(batch[0].task.mode);
     // A worker may serve the operators of several networks.
     for batch in batch.chunk_by(|a, b| a.task.rules == b.task.rules) {
         let jobs = Vec::from_iter(batch.iter().map(|request| &request.task.job));
         let start = cpu_time(ClockId::ThreadCPUTime);
         let outcomes = evaluator.run_all(&jobs, &batch[0].task.rules);
-        let share = (cpu_time(ClockId::ThreadCPUTime) - start) / batch.len() as u32;
-        for (Request { task, running, borrowed }, outcome) in batch.iter().zip(outcomes) {
-            *borrowed.lock() += share;
+        if batch[0].task.mode == PadMode::Wait {
+            borrowed_ns.fetch_add((cpu_time(ClockId::ThreadCPUTime) - start).as_nanos() as u64, Relaxed);
+        }
+        for (Request { task, running }, outcome) in batch.iter().zip(outcomes) {
             match outcome {
-                Ok(results) => running.lock().report.results = results,
+                Ok(results) => {
+                    let report = &mut running.lock().report;
+                    (report.results, report.ready_at) = (results, Some(Instant::now()));
+                }
                 Err(error) => {
                     tracing::error!(job = task.job.id, %error, "cannot evaluate a job");
                     // It is handed out again as soon as it is reported.
@@ -158,10 +219,8 @@ fn give_way_in(mode: PadMode) {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Instant;
-
-    use veilpay_protocol::{Address, B256, Handle, Operation};
-    use veilpay_scheduler::{Job, Step};
+    use veilpay_protocol::{Address, B256, Handle};
+    use veilpay_scheduler::Job;
 
     use super::*;
     use crate::workers::InputRules;
@@ -182,16 +241,19 @@ mod tests {
 
     #[test]
     fn a_slot_pays_one_pad_after_another_and_no_result_comes_before_its_own() {
-        let (reported, reports) = crossbeam_channel::unbounded();
-        let tasks = spawn(1, move |(), report| _ = reported.send((Instant::now(), report))).unwrap();
-        let start = Instant::now();
-        (1..=4).for_each(|id| tasks.send(((), task(id))).unwrap());
-        drop(tasks);
-        let reports = Vec::from_iter(reports);
-        assert_eq!(reports.len(), 4);
-        for (at, report) in reports {
-            assert!(at - start >= PAD * report.job as u32 && report.pad >= PAD);
-            assert_eq!(report.results.len(), 1);
+        for mode in [PadMode::Wait, PadMode::Cpu] {
+            let ((reported, reports), slots) = (crossbeam_channel::unbounded(), Slots::start(1).unwrap());
+            let start = Instant::now();
+            for (id, reported) in (1..=4).zip(std::iter::repeat_n(reported, 4)) {
+                slots.run(Task { mode, ..task(id) }, move |it| _ = reported.send((Instant::now(), it)));
+            }
+            drop(slots);
+            let reports = Vec::from_iter(reports);
+            assert_eq!(reports.len(), 4);
+            for (at, report) in reports {
+                assert!(at - start >= PAD * report.job as u32 && report.pad >= PAD);
+                assert_eq!(report.results.len(), 1);
+            }
         }
     }
 
@@ -199,10 +261,16 @@ mod tests {
     fn late_arithmetic_holds_up_its_report_and_not_the_slot() {
         let ((pool, requests), (reported, reports)) =
             (crossbeam_channel::unbounded(), crossbeam_channel::unbounded());
-        let slot = Slot { batchers: pool.clone(), soloists: pool, borrowed: Arc::default() };
-        slot.run(task(1), Box::new(move |report| _ = reported.send(report)));
-        assert!(reports.is_empty());
-        run_batch(&mut Evaluator::new(Decoded::default()), &[requests.recv().unwrap()]);
-        assert_eq!(reports.try_recv().unwrap().results.len(), 1);
+        let slots = Slots { batchers: pool.clone(), soloists: pool, ..Slots::start(1).unwrap() };
+        for (id, reported) in (1..=2).zip(std::iter::repeat_n(reported, 2)) {
+            slots.run(task(id), move |report| _ = reported.send(report));
+        }
+        let [first, second] = [(); 2].map(|()| requests.recv().unwrap());
+        for (request, id) in [(second, 2), (first, 1)] {
+            assert!(reports.is_empty());
+            run_batch(&mut Evaluator::new(Decoded::default()), vec![request], &AtomicU64::new(0));
+            let report = reports.recv().unwrap();
+            assert_eq!((report.job, report.results.len()), (id, 1));
+        }
     }
 }

@@ -17,9 +17,9 @@ use crate::{
 
 /// Unrelated tasks are packed together up to this much, so that a round trip to a worker is worth it.
 const SMALL_JOB_US: u64 = 40_000;
-/// What nobody waits for is packed up to this much for each slot, if that is more. It bounds the jobs a second, and
-/// urgent work still finds one of so many slots free at once.
-const UNREQUESTED_JOB_US_PER_SLOT: u64 = 200;
+/// Work that has a lower priority than an advance is packed up to this much for each slot, if that is more. It bounds
+/// the jobs a second, and urgent work still finds one of so many slots free at once.
+const PATIENT_JOB_US_PER_SLOT: u64 = 200;
 /// Best effort takes every idle slot, and must soon give it back.
 const LARGE_BEST_EFFORT_JOB_US: u64 = 100_000;
 const MAX_STEPS: usize = 256;
@@ -94,8 +94,8 @@ impl<A: Archive> Engine<A> {
         if turn == Turn::BEST_EFFORT {
             self.fill_window()?;
         }
-        let small_us = if turn == Turn::Line(Priority::Covered) {
-            (UNREQUESTED_JOB_US_PER_SLOT * self.capacity.slots).clamp(SMALL_JOB_US, LARGE_JOB_US)
+        let small_us = if (Priority::Covered..Priority::Requested).contains(&turn.priority()) {
+            (PATIENT_JOB_US_PER_SLOT * self.capacity.slots).clamp(SMALL_JOB_US, LARGE_JOB_US)
         } else {
             SMALL_JOB_US
         };

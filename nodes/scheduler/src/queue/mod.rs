@@ -59,6 +59,14 @@ pub enum Turn {
 
 impl Turn {
     pub const BEST_EFFORT: Self = Self::Line(Priority::BestEffort);
+
+    pub fn priority(self) -> Priority {
+        match self {
+            Self::Line(it) | Self::Lane(it) | Self::Parked(it) | Self::AgedParked(it) => it,
+            Self::AgedPutOff => Priority::Awaited,
+            Self::SmallestTotal => Priority::Unread,
+        }
+    }
 }
 
 pub struct Queue {
