@@ -2,6 +2,8 @@
 //!
 //! A call is answered at once, from what its peer has. To wait for something, a node opens a [`stream`](crate::stream).
 
+use std::cell::Cell;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -68,9 +70,22 @@ calls! {
     Claim => "/v1/claims" -> Result<Vec<Signature>, ClaimRefusal>;
 }
 
+/// A batch of asks or answers fits.
+const KEPT_SCRATCH_BYTES: usize = 256 << 10;
+
 /// A message's bytes.
 pub fn encode(message: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(message).expect("messages hold only sequences of known length")
+    thread_local!(static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
+    // A buffer that grows anew for each message is copied many times over.
+    let mut scratch = SCRATCH.take();
+    postcard::to_io(message, &mut scratch).expect("messages hold only sequences of known length");
+    if scratch.len() > KEPT_SCRATCH_BYTES {
+        return scratch;
+    }
+    let bytes = scratch.clone();
+    scratch.clear();
+    SCRATCH.set(scratch);
+    bytes
 }
 
 /// Reads what [`encode`] wrote.
