@@ -15,6 +15,8 @@ use veilpay_transport::window::{Order, Window};
 
 /// Each takes 1,024 calls. Further ones wait inside the HTTP library.
 const MAX_CONNECTIONS: usize = 256;
+/// Calls that can wait fill a connection this far before they use another, so that their replies share packets.
+const PACKED_CALLS: usize = 128;
 
 /// There are about as many connections as each has calls: one for a person, and 100 for 10,000 calls.
 pub(crate) struct Connections {
@@ -49,10 +51,19 @@ impl Connections {
     }
 
     pub fn least_busy(self: &Arc<Self>) -> Connection {
+        self.first_with_fewer_than(0)
+    }
+
+    pub fn for_call_that_can_wait(self: &Arc<Self>) -> Connection {
+        self.first_with_fewer_than(PACKED_CALLS)
+    }
+
+    /// If there is none, the least busy.
+    fn first_with_fewer_than(self: &Arc<Self>, calls: usize) -> Connection {
         let mut all = self.open.lock();
         let count = all.len();
-        let open = match all.iter_mut().min_by_key(|open| open.calls) {
-            Some(open) if open.calls <= count || count == MAX_CONNECTIONS => open,
+        let open = match all.iter_mut().min_by_key(|open| if open.calls < calls { 0 } else { open.calls }) {
+            Some(open) if open.calls < calls || open.calls <= count || count == MAX_CONNECTIONS => open,
             _ => all.push_mut(Open { http: Arc::new(self.connector.connection()), calls: 0 }),
         };
         open.calls += 1;

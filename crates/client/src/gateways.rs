@@ -187,10 +187,14 @@ impl Route {
     pub fn decrypt(&self, call: &DecryptCall, can_wait: bool) -> Reply {
         let (gateway, is_copy, call) = (self.0.clone(), call.hedge > 0, Bytes::from(wire::encode(call)));
         let begin = async move {
-            let _place =
-                if can_wait { Some(gateway.connections.window(is_copy).enter().await) } else { None };
-            let (connection, url) =
-                (gateway.connections.least_busy(), format!("{}{DECRYPT_PATH}", gateway.url));
+            let Gateway { connections, url, .. } = &*gateway;
+            let (_place, connection) = match can_wait {
+                true => {
+                    (Some(connections.window(is_copy).enter().await), connections.for_call_that_can_wait())
+                }
+                false => (None, connections.least_busy()),
+            };
+            let url = format!("{url}{DECRYPT_PATH}");
             let binary = || HeaderValue::from_static(BINARY);
             let post = |client: &Client| {
                 client.post(&url).header(CONTENT_TYPE, binary()).header(ACCEPT, binary()).body(call.clone())

@@ -15,7 +15,6 @@ use std::{
 
 use anyhow::{Result, ensure};
 use axum::body::Bytes;
-use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use rand::{Rng, seq::SliceRandom};
 use reqwest::{Client, header};
@@ -32,7 +31,7 @@ use veilpay_protocol::{
     permit::{Permit, Ticket},
     wire,
 };
-use veilpay_transport::window::{Order, Window};
+use veilpay_transport::window::{Order, Place, Window};
 
 use crate::{
     Args,
@@ -44,7 +43,9 @@ use crate::{
 
 /// As `national` has load machines.
 const ADDRESSES: u32 = 12;
-const SHARED_CONNECTIONS: u32 = 12 * ADDRESSES;
+const PAYMENTS_CONNECTIONS: usize = 12;
+const FLOODS_CONNECTIONS: usize = 64;
+const PACKED_CALLS: usize = 128;
 /// One payslip's reader in so many comes at finality, on a connection of its own.
 const COLD_ONE_IN: u32 = 50;
 /// After the last read begins. One that is still open then counts with its wait so far.
@@ -70,14 +71,37 @@ impl Kind {
     }
 }
 
+/// The connections that one address's readers share, as they do in the Rust client.
+struct Machine {
+    for_payments: Vec<Arc<Client>>,
+    for_flood: Vec<Arc<Client>>,
+    /// For the flood's first calls, and for its copies.
+    windows: [Window; 2],
+}
+
+impl Machine {
+    fn new(address: u32) -> Result<Self> {
+        let some = |count| (0..count).map(|_| connection(address).map(Arc::new)).collect::<Result<_>>();
+        let windows = [Order::OldestFirst, Order::NewestFirst].map(Window::new);
+        Ok(Self { for_payments: some(PAYMENTS_CONNECTIONS)?, for_flood: some(FLOODS_CONNECTIONS)?, windows })
+    }
+
+    async fn connection_for(&self, kind: Kind, hedge: u8) -> (Arc<Client>, Option<Place>) {
+        let (clients, packed, place) = match kind.is_of_the_flood() {
+            true => (&self.for_flood, PACKED_CALLS, Some(self.windows[usize::from(hedge > 0)].enter().await)),
+            false => (&self.for_payments, 0, None),
+        };
+        let client = clients.iter().min_by_key(|it| Arc::strong_count(it).max(packed));
+        (client.expect("a machine has connections").clone(), place)
+    }
+}
+
 struct Readers {
     network: Arc<Network>,
     chain: Arc<Chain>,
     url: String,
-    /// For payments, and for the flood. Empty if every call has a connection of its own.
-    shared: [Vec<Client>; 2],
-    /// Each address's, for the flood's first calls and for its copies. None if every call has its own connection.
-    windows: Vec<[Window; 2]>,
+    /// One for each address, or none if every call has a connection of its own.
+    machines: Vec<Machine>,
     began: Instant,
     /// How many reads opened in each second.
     opened: Mutex<BTreeMap<u64, u64>>,
@@ -89,15 +113,11 @@ struct Readers {
 
 /// Fails if a reader gets what is not its own.
 pub async fn play(args: &Args, site: &Site) -> Result<Value> {
-    let shared = || (0..if args.tls { 0 } else { SHARED_CONNECTIONS }).map(connection).collect::<Result<_>>();
     let readers = Arc::new(Readers {
         network: site.network.clone(),
         chain: site.chain.clone(),
         url: format!("{}{DECRYPT_PATH}", site.url),
-        shared: [shared()?, shared()?],
-        windows: (0..if args.tls { 0 } else { ADDRESSES })
-            .map(|_| [Order::OldestFirst, Order::NewestFirst].map(Window::new))
-            .collect(),
+        machines: (0..if args.tls { 0 } else { ADDRESSES }).map(Machine::new).collect::<Result<_>>()?,
         began: Instant::now(),
         opened: Mutex::default(),
         ends: Instant::now() + Duration::from_secs(args.seconds) + DRAIN,
@@ -206,11 +226,7 @@ impl Readers {
         if kind == Kind::ColdPayslip {
             self.chain.until_final(payment.second).await;
         }
-        let shared = self.shared[usize::from(kind.is_of_the_flood())]
-            .choose(&mut rand::thread_rng())
-            .filter(|_| kind != Kind::ColdPayslip)
-            .cloned();
-        let client = shared.map_or_else(|| connection(rand::random()), Ok)?;
+        let machine = self.machines.choose(&mut rand::thread_rng()).filter(|_| kind != Kind::ColdPayslip);
         let list = payment.granted();
         let handles = match kind {
             Kind::Payslip | Kind::ColdPayslip => &list[..1],
@@ -220,13 +236,17 @@ impl Readers {
             Kind::StuckValue => &list[STUCK.into()..],
         };
         let ((id, body), mut pause) = (self.sign(payment, handles, hedge), RETRY_PAUSE);
-        let windows = self.windows.choose(&mut rand::thread_rng()).filter(|_| kind.is_of_the_flood());
-        let window = windows.map(|windows| &windows[usize::from(hedge > 0)]);
-        while let Some(asked) = self.call(&client, window, body.clone(), id, handles).await? {
+        loop {
+            let (client, place) = match machine {
+                Some(machine) => machine.connection_for(kind, hedge).await,
+                None => (connection(rand::random())?.into(), None),
+            };
+            let Some(asked) = self.call(&client, place, body.clone(), id, handles).await? else {
+                return Ok(());
+            };
             sleep(pause.max(asked).mul_f64(1.0 + rand::random::<f64>() / 2.0)).await;
             pause = pause.mul_f64(1.5);
         }
-        Ok(())
     }
 
     /// It wants two values that these operators do not have.
@@ -264,12 +284,11 @@ impl Readers {
     async fn call(
         &self,
         client: &Client,
-        window: Option<&Window>,
+        place: Option<Place>,
         body: Bytes,
         id: B256,
         handles: &[Handle],
     ) -> Result<Option<Duration>> {
-        let place = OptionFuture::from(window.map(Window::enter)).await;
         self.calls.fetch_add(1, Relaxed);
         let binary = Encoding::Binary.media_type();
         let call = client.post(&self.url);
