@@ -38,6 +38,8 @@ pub struct Admission {
     held: PerClass<ReaderQueue<(u64, Serial)>>,
     /// Those of `held` that have been served, and whose callers are slow to take the shares. They give way first.
     served: PerClass<BTreeSet<Serial>>,
+    /// Copies that wait for operators. Within a flow they give way next, or they would keep out reads that can be served.
+    searching_copies: BTreeSet<(Class, Flow, Serial)>,
     /// These bound the work that one reader can bring.
     readers: TokenBuckets<Address>,
     /// Whoever has seen a signed request can open it again, so it counts against an allowance once in [`BURST_S`].
@@ -51,6 +53,7 @@ impl Admission {
             open_limbs: settings.open_limbs.min(LIMBS_PER_HANDLE * MAX_WANTED_HANDLES),
             held: PerClass::default(),
             served: PerClass::default(),
+            searching_copies: BTreeSet::new(),
             readers: TokenBuckets::new(TokenBucket::new(per_s, BURST_S * per_s), REMEMBERED_ALLOWANCES),
             charged: TokenBuckets::new(TokenBucket::new(1, 1), REMEMBERED_ALLOWANCES),
         }
@@ -59,6 +62,21 @@ impl Admission {
     pub(super) fn remove(&mut self, route: Route, serial: Serial) {
         self.held[route.class].remove(route.flow, route.reader, (route.stands_ms, serial));
         self.served[route.class].remove(&serial);
+        self.set_searching_copy(route, serial, false);
+    }
+
+    pub(super) fn set_searching_copy(
+        &mut self,
+        Route { class, flow, .. }: Route,
+        serial: Serial,
+        is_one: bool,
+    ) {
+        let (copies, key) = (&mut self.searching_copies, (class, flow, serial));
+        _ = if is_one && class != Class::Awaited { copies.insert(key) } else { copies.remove(&key) };
+    }
+
+    fn newest_searching_copy(&self, class: Class, flow: Flow) -> Option<Serial> {
+        self.searching_copies.range((class, flow, 0)..(class, flow, Serial::MAX)).next_back().map(|it| it.2)
     }
 
     pub(super) fn on_served(&mut self, route: Route, serial: Serial) {
@@ -131,6 +149,7 @@ impl RequestPool {
                     self.copies[entry.route().lane()].forget(entry, serial);
                     self.go_on(serial, now_ms);
                 }
+                (Phase::Searching(_), _) => self.admission.set_searching_copy(entry.route(), serial, false),
                 _ => {}
             }
         }
@@ -257,6 +276,7 @@ impl RequestPool {
             (&self.admission.held[route.class], route.class.part_of(self.admission.open_limbs));
         let is_crowded = held.by_key().is_full_for(route.flow, size, limit)
             && self.admission.served[route.class].is_empty()
+            && self.admission.newest_searching_copy(route.class, route.flow).is_none()
             && !held.would_displace(route.flow, route.reader, (route.stands_ms, Serial::MAX));
         over_allowance.or_else(|| is_crowded.then(|| self.full(route.class, now_ms)))
     }
@@ -269,7 +289,8 @@ impl RequestPool {
     /// The read that must give way, if any must. It is of the flow that holds most.
     fn excess(&self, class: Class, limit: u64, now_ms: u64) -> Option<(Serial, Problem)> {
         let (held, queue) = (&self.admission.held[class], self.admission.held[class].by_key());
-        let (_, newest) = held.first_to_go((queue.total() > limit).then(|| queue.largest())??)?;
+        let flow = (queue.total() > limit).then(|| queue.largest())??;
+        let newest = self.admission.newest_searching_copy(class, flow).or(Some(held.first_to_go(flow)?.1))?;
         // A bound too small for one read still lets one in at a time.
         (self.entries[&newest].size() < queue.total()).then(|| (newest, self.full(class, now_ms)))
     }

@@ -1,12 +1,13 @@
 //! What it takes for new values to be accepted, and what bad operators can and cannot do about it.
 
+use veilpay_gateway::Settings;
 use veilpay_gateway::pool::{OperatorVotes, POLL_MS, ReadKey};
 use veilpay_protocol::shares::Acceptance;
 use veilpay_protocol::wire::MAX_ASK;
 use veilpay_protocol::{Class, Digest, Event, Grantor, Handle, PermanentGrant, SignedVotes, Vote};
 
 use crate::operators::{Conduct, ciphertext, identity};
-use crate::world::{FINDING_MS, FIRM, NO_QUOTA, OTHER_FIRM, World, handle, numbered, reader};
+use crate::world::{Asking, FINDING_MS, FIRM, NO_QUOTA, OTHER_FIRM, World, handle, numbered, reader};
 
 fn with_bad(count: usize, conduct: Conduct) -> World {
     let mut world = World::new();
@@ -265,4 +266,22 @@ fn however_many_reads_are_one_vote_short_few_paths_are_sought_and_a_read_with_a_
     let id = read(&mut world, &[handle(20)]);
     world.vote(0, Class::Covered, &[vec![handle(20)]]);
     assert!(is_found_within(&mut world, id, FINDING_MS));
+}
+
+#[test]
+fn in_a_full_gateway_copies_that_wait_for_operators_give_way_to_a_value_that_exists() {
+    let mut world = World::with(Settings { open_limbs: 1_000, ..Settings::default() });
+    let (worker, stuck) = (reader(), Vec::from_iter((0..100).map(numbered)));
+    world.operators.uncomputed.extend(&stuck);
+    let grant = |&it| PermanentGrant { reader: worker.address(), grantor: FIRM, handles: vec![it] };
+    world.commit(stuck.iter().chain([&handle(20)]).map(grant).map(Event::GrantedForever).collect());
+    world.finalize_all();
+    let mut call = |handle, hedge| {
+        let asking = Asking { hedge, ..world.request_of(&worker, &[handle]) };
+        world.call(&asking)
+    };
+    let (first_call, copies) = (call(stuck[0], 0), Vec::from_iter(stuck[1..].iter().map(|&it| call(it, 1))));
+    let computed = call(handle(20), 0);
+    world.serve();
+    assert!(world.limited(&copies) > 50 && world.refusal(first_call).is_none() && world.is_served(computed));
 }

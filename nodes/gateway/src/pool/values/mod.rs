@@ -350,6 +350,7 @@ impl RequestPool {
                     entry.since_ms = now_ms;
                 }
                 entry.values = Some(values.clone());
+                self.admission.set_searching_copy(entry.route(), serial, false);
                 self.go_on(serial, now_ms);
                 self.review_soon(serial, now_ms);
             }
@@ -373,7 +374,14 @@ impl RequestPool {
         let entry = self.entries.get_mut(&serial).expect("only an open entry seeks values");
         match self.finder.want(serial, entry.call.way.handles(), entry.route(), is_recorded) {
             Ok(values) => entry.values = Some(values),
-            Err(search) => entry.phase = Phase::Searching(search),
+            Err(search) => {
+                entry.phase = Phase::Searching(search);
+                self.admission.set_searching_copy(
+                    entry.route(),
+                    serial,
+                    entry.call.hedge > 0 && !is_recorded,
+                );
+            }
         }
         entry.values.is_some()
     }
