@@ -16,10 +16,11 @@ use veilpay_chain::{Rpc, Tables};
 use veilpay_node::{Context, KeyedSemaphore, Outbox, Peer};
 use veilpay_protocol::Class;
 use veilpay_protocol::stream::WantResults;
-use veilpay_reads::{KEPT_TABLES_BYTES, Marks, Sessions};
+use veilpay_reads::{KEPT_TABLES_BYTES, Marks};
 
 use crate::callers::Callers;
 use crate::gate::Gate;
+use crate::permits::Permits;
 use crate::pool::{Action, POLL_MS, PerLane, Status};
 use crate::{RequestPool, Settings};
 
@@ -49,7 +50,7 @@ pub struct Gateway {
     /// Copies of a call cost their caller next to nothing, and all wake at once. So an address has one at work at a time.
     pub copies: KeyedSemaphore<std::net::IpAddr>,
     pub marks: Marks,
-    pub sessions: Sessions,
+    pub permits: Permits,
     /// The ledger has blocks whose marks it has yet to read.
     pub is_behind: AtomicBool,
     /// A bit for each key node whose URL has led to another node, or another version.
@@ -85,7 +86,7 @@ impl Gateway {
             gate: Gate::new(turns, ctx.config().limits.requests / 4, started),
             copies: KeyedSemaphore::new(1),
             marks: pool.marks(),
-            sessions: Sessions::default(),
+            permits: Permits::default(),
             is_behind: AtomicBool::new(false),
             warned_of: AtomicU64::new(0),
             callers: Callers::default(),

@@ -11,6 +11,7 @@ mod gateway;
 mod ledger;
 mod paced;
 mod peers;
+mod permits;
 pub mod pool;
 mod relayer;
 mod settings;

@@ -25,7 +25,6 @@ pub struct Subscription {
     key: ReadKey,
     /// Its place in the call.
     read: u8,
-    values: usize,
     cursor: Cursor,
     has_ended: bool,
     /// The caller's address, if the read had another caller when it came.
@@ -49,19 +48,18 @@ impl Gateway {
         let (came_ms, is_first) = (self.now_ms(), call.hedge == 0);
         let turn = self.turn_for(&call, caller).await?;
         let gated_ms = if is_first && turn.is_some() { self.now_ms() - came_ms } else { 0 };
-        let calls = match self.check(call) {
+        let calls = match self.check(call).await {
             Err(problem) if turn.is_none() => return Err(self.refuse(problem, caller).await),
             checked => checked?,
         };
         let join = |(call, read): (Call, u8)| {
-            let (key, values) = (call.key, call.values());
+            let key = call.key;
             let (news, is_copy) = self.callers.join(call, veilpay_node::caller_at(caller));
             let (gateway, cursor, copied_by) = (self.clone(), Cursor::default(), is_copy.then_some(caller));
             Subscription {
                 gateway,
                 key,
                 read,
-                values,
                 cursor,
                 has_ended: false,
                 copied_by,
@@ -82,7 +80,7 @@ impl Gateway {
         problem
     }
 
-    fn check(&self, DecryptCall { ask, skip, hedge }: DecryptCall) -> Result<Vec<Call>, Problem> {
+    async fn check(&self, DecryptCall { ask, skip, hedge }: DecryptCall) -> Result<Vec<Call>, Problem> {
         let (network, forged) = (&self.ctx.network, |reason: &str| Problem::new(ProblemKind::Forged, reason));
         match ask {
             Ask::Ledger(signed) => match signed.verify(network) {
@@ -97,7 +95,7 @@ impl Gateway {
                     Err(Problem::new(ProblemKind::Malformed, "the call has no read"))
                 } else if !ticket.admits(&permit.permit, self.ctx.identity.address()) {
                     Err(forged("the ticket is not this permit's for this gateway"))
-                } else if self.sessions.check(network, &permit).is_none() {
+                } else if !self.permits.is_signed(network, permit).await {
                     Err(forged("the permit is not signed by its account, for this network"))
                 } else {
                     Ok(calls)
@@ -138,7 +136,9 @@ impl Subscription {
     }
 
     pub fn is_payslip(&self) -> bool {
-        self.news.as_ref().is_some_and(is_awaited)
+        let is_awaited =
+            |it: &News| matches!(it, News::Open(_, progress) if progress.class == Some(Class::Awaited));
+        self.news.as_ref().is_some_and(|news| is_awaited(&news.borrow()))
     }
 
     /// Whether the read had another caller when this one came.
@@ -163,8 +163,6 @@ impl Subscription {
                 _only_copy = Some(self.gateway.copies.acquire(veilpay_node::caller_at(address)).await);
                 tokio::task::yield_now().await;
             }
-            let _turn =
-                if is_awaited(news) { None } else { Some(self.gateway.gate.reply_turn(self.values).await) };
             let line = match &*news.borrow_and_update() {
                 News::None => None,
                 News::Open(_, progress) => progress.next_update(self.read, &mut self.cursor).map(Ok),
@@ -184,8 +182,4 @@ impl Drop for Subscription {
         self.gateway.gate.on_ended(self.gated_ms, self.cursor.is_served());
         self.gateway.callers.hang_up(self.key);
     }
-}
-
-fn is_awaited(news: &watch::Receiver<News>) -> bool {
-    matches!(&*news.borrow(), News::Open(_, progress) if progress.class == Some(Class::Awaited))
 }

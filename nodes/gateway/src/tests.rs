@@ -1,6 +1,7 @@
 //! Who needs a turn, at a gateway whose ledger and peers are played by the test.
 
 use std::fs;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -128,7 +129,7 @@ async fn a_call_that_is_malformed_or_only_names_a_payslip_waits_for_a_turn_befor
     direct(&mut forged).permit.permit.expires_at += 1;
     for body in ["x".into(), serde_json::to_string(&forged).unwrap()] {
         // The test's gate has one turn.
-        let taken = gateway.gate.reply_turn(1).await;
+        let taken = gateway.gate.take_turn().await;
         let call = tokio::spawn(http::client().post(&url).body(body.clone()).send());
         while gateway.gate.waiting() == 0 {
             assert!(!call.is_finished(), "{body} was refused without a turn");
@@ -137,7 +138,7 @@ async fn a_call_that_is_malformed_or_only_names_a_payslip_waits_for_a_turn_befor
         drop(taken);
         assert!(call.await.unwrap().unwrap().status().is_client_error());
     }
-    let _taken = gateway.gate.reply_turn(1).await;
+    let _taken = gateway.gate.take_turn().await;
     assert!(gateway.subscribe(honest, [10, 0, 0, 1].into()).await.is_ok(), "a true payslip needs no turn");
 }
 
@@ -201,7 +202,11 @@ async fn a_call_comes_and_goes_while_the_pool_is_in_use() {
             gateway.callers.hand_to(pool, now_ms);
             pool.status(true, now_ms).open_requests
         };
-        let subscribe = |call: &DecryptCall| subscribe(&gateway, call, 1).now_or_never()?.ok();
+        let subscribe = |call: &DecryptCall| {
+            let mut call = pin!(subscribe(&gateway, call, 1));
+            // It lets other calls run once, and waits for nothing else.
+            (0..2).find_map(|_| call.as_mut().now_or_never())?.ok()
+        };
         drop(subscribe(&call).unwrap());
         assert_eq!(open_requests(), 0, "it hung up before the pool heard of it");
 
@@ -252,7 +257,7 @@ async fn a_flood_of_other_reads_leaves_room_in_the_server_for_a_payslip_on_one_o
     direct(&mut old_value).reads[0].handles[0].0[0] += 1;
 
     // The gateway has no time for any of them.
-    let (_taken, mut flood, mut ended) = (gateway.gate.reply_turn(1).await, JoinSet::new(), 0);
+    let (_taken, mut flood, mut ended) = (gateway.gate.take_turn().await, JoinSet::new(), 0);
     for sent in 1..=CALLS {
         flood.spawn(clients[sent % CONNECTIONS].post(&url).json(&old_value).send());
         while sent % 64 == 0 && gateway.gate.waiting() + ended + 1_024 < sent {
@@ -275,7 +280,7 @@ async fn a_full_gate_that_may_have_missed_a_mark_has_its_caller_back_by_finality
     let (gateway, _folder) = idle_gateway();
     let (mut unmarked, address) = (payslip(&gateway), [10, 0, 0, 1].into());
     direct(&mut unmarked).reads[0].handles[0].0[0] += 1;
-    let _taken = gateway.gate.reply_turn(1).await;
+    let _taken = gateway.gate.take_turn().await;
     let mut crowd = JoinSet::new();
     for _ in 0..2_000 {
         let (gateway, call) = (gateway.clone(), unmarked.clone());
@@ -304,7 +309,7 @@ async fn a_payslip_gets_a_stream_on_a_connection_that_other_reads_have_filled() 
     tokio::spawn(server.run(api::router(gateway.clone()), CancellationToken::new()));
     let (proxy, mut old_value) = (http::builder().http2_prior_knowledge().build().unwrap(), call.clone());
     direct(&mut old_value).reads[0].handles[0].0[0] += 1;
-    let _taken = gateway.gate.reply_turn(1).await;
+    let _taken = gateway.gate.take_turn().await;
     let _flood: JoinSet<_> = (0..STREAMS).map(|_| proxy.post(&url).json(&old_value).send()).collect();
     while gateway.gate.waiting() < STREAMS {
         yield_now().await;

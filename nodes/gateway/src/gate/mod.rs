@@ -1,8 +1,10 @@
 //! Shares the gateway's processor among callers, payslips' callers excepted.
 //!
 //! A runtime serves its tasks in the order in which they wake. If every call were worked on as it came, a crowd would
-//! make that queue long, and a payslip would wait in it too. So work for a caller needs a turn. There are few turns,
+//! make that queue long, and a payslip would wait in it too. So a new call needs a turn. There are few turns,
 //! and one begins only when its thread has nothing else to do. Whoever waits for one is asleep, and costs only memory.
+//!
+//! Replies need none, so finishing comes before beginning.
 //!
 //! Nobody knows yet whose a call is, so calls go by their time, and an address with a long line lets others pass.
 //! While [readers are leaving](crate::departures), those who have just come go first.
@@ -11,7 +13,6 @@ mod lines;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
@@ -48,18 +49,6 @@ pub struct Caller {
     pub is_spare: bool,
 }
 
-/// Turns are given in this order. Finishing comes before beginning, so nothing is taken on that cannot be finished.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Work {
-    /// Passing news on to a caller.
-    Reply,
-    /// The same for a request of several values. Thousands of statements can open at once, so while others wait, these
-    /// get every second turn. That is still as many as there can be new calls.
-    WideReply,
-    /// Checking a new call.
-    Call(Caller),
-}
-
 /// Too many are waiting.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Full {
@@ -71,13 +60,9 @@ pub struct Gate(Arc<Mutex<Queue>>);
 
 struct Queue {
     free_turns: usize,
-    /// How many more requests may be opened. With none, only replies get turns.
+    /// How many more requests may be opened. With none, no call gets a turn.
     openings: usize,
     capacity: usize,
-    /// By arrival.
-    replies: BTreeMap<u64, oneshot::Sender<Turn>>,
-    wide_replies: BTreeMap<u64, oneshot::Sender<Turn>>,
-    is_wide_next: bool,
     calls: Lines,
     spares: Lines,
     calls_since_spare: usize,
@@ -90,7 +75,7 @@ struct Queue {
 
 impl Queue {
     fn waiting(&self) -> usize {
-        self.replies.len() + self.wide_replies.len() + self.calls.len() + self.spares.len()
+        self.calls.len() + self.spares.len()
     }
 
     fn is_full(&self) -> bool {
@@ -103,16 +88,6 @@ impl Queue {
     }
 
     fn pop(&mut self) -> Option<oneshot::Sender<Turn>> {
-        let is_wide_next = std::mem::replace(&mut self.is_wide_next, true)
-            || self.wide_replies.len() == self.waiting()
-            || self.openings == 0 && self.replies.is_empty();
-        if is_wide_next && let Some((_, reply)) = self.wide_replies.pop_first() {
-            self.is_wide_next = false;
-            return Some(reply);
-        }
-        if let Some((_, reply)) = self.replies.pop_first() {
-            return Some(reply);
-        }
         if self.openings == 0 {
             return None;
         }
@@ -130,8 +105,6 @@ impl Queue {
     }
 }
 
-type Place = (Work, u64);
-
 /// Dropping it passes it on.
 pub struct Turn(Arc<Mutex<Queue>>);
 
@@ -141,7 +114,7 @@ enum Entered<'a> {
 }
 
 /// Takes a caller who hangs up out of the queue.
-struct Waiter<'a>(&'a Gate, Place);
+struct Waiter<'a>(&'a Gate, Caller, u64);
 
 impl Gate {
     pub fn new(turns: usize, capacity: usize, started: Instant) -> Self {
@@ -149,9 +122,6 @@ impl Gate {
             free_turns: turns,
             openings: usize::MAX,
             capacity,
-            replies: BTreeMap::new(),
-            wide_replies: BTreeMap::new(),
-            is_wide_next: true,
             calls: Lines::default(),
             spares: Lines::default(),
             calls_since_spare: 0,
@@ -172,7 +142,7 @@ impl Gate {
         if may_be_payslip() {
             return Ok(None);
         }
-        let call = Work::Call(Caller { address: veilpay_node::caller_at(caller.address), ..caller });
+        let call = Caller { address: veilpay_node::caller_at(caller.address), ..caller };
         let (mut turn, came, mut lag) = (pin!(self.turn(call)), Instant::now(), BLOCK_LAG);
         loop {
             match timeout_at(came + lag, &mut turn).await {
@@ -206,10 +176,12 @@ impl Gate {
         }
     }
 
-    pub async fn reply_turn(&self, values: usize) -> Turn {
-        self.turn(if values > 1 { Work::WideReply } else { Work::Reply })
+    /// Keeps a turn from the callers.
+    #[cfg(test)]
+    pub async fn take_turn(&self) -> Turn {
+        self.turn(Caller { queued_ms: 0, address: [0; 4].into(), is_spare: false })
             .await
-            .expect("only a call is refused")
+            .expect("it is not full")
     }
 
     /// Calls get turns until so many have [opened a request](Turn::opened).
@@ -229,12 +201,11 @@ impl Gate {
 
     /// Those that wait, but for spare calls.
     pub fn due(&self) -> usize {
-        let queue = self.0.lock();
-        queue.waiting() - queue.spares.len()
+        self.0.lock().calls.len()
     }
 
-    async fn turn(&self, work: Work) -> Result<Turn, Full> {
-        let turn = match self.enter(work)? {
+    async fn turn(&self, caller: Caller) -> Result<Turn, Full> {
+        let turn = match self.enter(caller)? {
             Entered::Served(turn) => turn,
             Entered::Queued(_waiter, given) => {
                 given.await.expect("a waiter gets a turn before it is removed")
@@ -246,33 +217,26 @@ impl Gate {
 
     /// It is the newcomer that is refused, wherever it would stand. A reader whose first two gateways are bad would
     /// otherwise always be the one to go. But it gets in if its address has far fewer waiting than the others have.
-    fn enter(&self, work: Work) -> Result<Entered<'_>, Full> {
+    fn enter(&self, caller @ Caller { queued_ms, address, .. }: Caller) -> Result<Entered<'_>, Full> {
         let queue = &mut *self.0.lock();
-        if queue.free_turns > 0 && (queue.openings > 0 || !matches!(work, Work::Call(_))) {
+        if queue.free_turns > 0 && queue.openings > 0 {
             queue.free_turns -= 1;
             return Ok(Entered::Served(Turn(self.0.clone())));
         }
+        let (calls, spares) = (&queue.calls, &queue.spares);
+        let own_calls = calls.len_at(address) + spares.len_at(address);
+        let has_few = 2 * own_calls * calls.addresses().max(spares.addresses()) < queue.waiting();
+        if queue.is_full() && !has_few {
+            let oldest_ms = calls.oldest_ms_at(address).or(spares.oldest_ms_at(address));
+            return Err(Full { oldest_ms: oldest_ms.unwrap_or(queued_ms) });
+        }
+        if calls.len() == 0 {
+            queue.departures = Departures::default();
+        }
         queue.arrivals += 1;
         let (arrival, (give, given)) = (queue.arrivals, oneshot::channel());
-        if let Work::Call(caller @ Caller { queued_ms, address, .. }) = work {
-            let (calls, spares) = (&queue.calls, &queue.spares);
-            let own_calls = calls.len_at(address) + spares.len_at(address);
-            let has_few =
-                2 * own_calls * calls.addresses().max(spares.addresses()) < calls.len() + spares.len();
-            if queue.is_full() && !has_few {
-                let oldest_ms = calls.oldest_ms_at(address).or(spares.oldest_ms_at(address));
-                return Err(Full { oldest_ms: oldest_ms.unwrap_or(queued_ms) });
-            }
-            if calls.len() == 0 {
-                queue.departures = Departures::default();
-            }
-            queue.lines_of(caller).push(address, (queued_ms, arrival), give);
-        } else if work == Work::WideReply {
-            queue.wide_replies.insert(arrival, give);
-        } else {
-            queue.replies.insert(arrival, give);
-        }
-        Ok(Entered::Queued(Waiter(self, (work, arrival)), given))
+        queue.lines_of(caller).push(address, (queued_ms, arrival), give);
+        Ok(Entered::Queued(Waiter(self, caller, arrival), given))
     }
 }
 
@@ -295,13 +259,7 @@ impl Drop for Turn {
 
 impl Drop for Waiter<'_> {
     fn drop(&mut self) {
-        let queue = &mut *self.0.0.lock();
-        match self.1 {
-            (Work::Reply, arrival) => queue.replies.remove(&arrival),
-            (Work::WideReply, arrival) => queue.wide_replies.remove(&arrival),
-            (Work::Call(caller), arrival) => {
-                queue.lines_of(caller).remove(caller.address, (caller.queued_ms, arrival))
-            }
-        };
+        let Self(gate, caller, arrival) = *self;
+        gate.0.lock().lines_of(caller).remove(caller.address, (caller.queued_ms, arrival));
     }
 }

@@ -9,16 +9,12 @@ fn gate(capacity: usize) -> Gate {
     Gate::new(1, capacity, Instant::now())
 }
 
-fn call(queued_ms: u64) -> Work {
-    call_from(1, queued_ms)
+fn call(queued_ms: u64) -> Caller {
+    caller(1, queued_ms)
 }
 
-fn call_from(host: u8, queued_ms: u64) -> Work {
-    Work::Call(caller(host, queued_ms))
-}
-
-fn spare(host: u8, queued_ms: u64) -> Work {
-    Work::Call(Caller { is_spare: true, ..caller(host, queued_ms) })
+fn spare(host: u8, queued_ms: u64) -> Caller {
+    Caller { is_spare: true, ..caller(host, queued_ms) }
 }
 
 fn caller(host: u8, queued_ms: u64) -> Caller {
@@ -26,9 +22,9 @@ fn caller(host: u8, queued_ms: u64) -> Caller {
 }
 
 /// What happens to each, in the order in which it happens, if all come while the one turn is taken.
-async fn served(capacity: usize, arrivals: &[Work]) -> Vec<Result<Work, (Work, u64)>> {
+async fn served(capacity: usize, arrivals: &[Caller]) -> Vec<Result<Caller, (Caller, u64)>> {
     let (gate, served) = (gate(capacity), Mutex::new(Vec::new()));
-    let taken = gate.turn(Work::Reply).await;
+    let taken = gate.take_turn().await;
     tokio::time::advance(Duration::from_secs(1)).await;
     let all = join_all(arrivals.iter().map(async |&work| {
         let turn = gate.turn(work).await;
@@ -40,16 +36,9 @@ async fn served(capacity: usize, arrivals: &[Work]) -> Vec<Result<Work, (Work, u
 }
 
 #[tokio::test(start_paused = true)]
-async fn replies_go_before_calls_and_calls_go_by_their_time() {
-    let order = served(9, &[call(7), call(3), Work::Reply, call(5)]).await;
-    assert_eq!(order, [Work::Reply, call(3), call(5), call(7)].map(Ok));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_crowd_of_wide_replies_gets_every_second_turn_while_others_wait() {
-    let wide = Work::WideReply;
-    let order = served(9, &[wide, wide, wide, wide, wide, call(3), call(5), Work::Reply]).await;
-    assert_eq!(order, [wide, Work::Reply, wide, call(3), wide, call(5), wide, wide].map(Ok));
+async fn calls_go_by_their_time() {
+    let order = served(9, &[call(7), call(3), call(5)]).await;
+    assert_eq!(order, [call(3), call(5), call(7)].map(Ok));
 }
 
 #[tokio::test(start_paused = true)]
@@ -62,36 +51,34 @@ async fn spare_calls_get_every_sixteenth_turn_once_their_time_has_come_and_all_t
 
 #[tokio::test(start_paused = true)]
 async fn an_address_that_fills_the_gate_with_spare_calls_keeps_only_itself_out() {
-    let arrivals = [vec![spare(1, 0); 100], vec![call(0), spare(2, 0), call_from(3, 0)]].concat();
+    let arrivals = [vec![spare(1, 0); 100], vec![call(0), spare(2, 0), caller(3, 0)]].concat();
     let order = served(100, &arrivals).await;
-    assert_eq!(order[..2], [Err((call(0), 0)), Ok(call_from(3, 0))]);
+    assert_eq!(order[..2], [Err((call(0), 0)), Ok(caller(3, 0))]);
     assert!(order[2..4].contains(&Ok(spare(2, 0))));
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_address_that_fills_the_gate_neither_keeps_another_out_nor_stands_ahead_of_it() {
     let mut arrivals = vec![call(0); 1_001];
-    arrivals.extend([call_from(2, 900), call_from(2, 900), call_from(3, 5_900)]);
+    arrivals.extend([caller(2, 900), caller(2, 900), caller(3, 5_900)]);
     let order = served(1_000, &arrivals).await;
     assert_eq!(order[0], Err((call(0), 0)));
     assert!(order[1..].iter().all(Result::is_ok));
-    let last_of_other = order.iter().rposition(|it| *it == Ok(call_from(2, 900))).unwrap();
+    let last_of_other = order.iter().rposition(|it| *it == Ok(caller(2, 900))).unwrap();
     assert!(last_of_other < 100, "it waited for {last_of_other} calls");
-    assert_eq!(order.last(), Some(&Ok(call_from(3, 5_900))), "a hedged call still stands back");
+    assert_eq!(order.last(), Some(&Ok(caller(3, 5_900))), "a hedged call still stands back");
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_full_gate_refuses_a_new_call_wherever_it_would_stand_and_never_a_reply() {
+async fn a_full_gate_refuses_a_new_call_wherever_it_would_stand() {
     let order = served(2, &[call(9), call(3), call(5)]).await;
     assert_eq!(order, [Err((call(5), 3)), Ok(call(3)), Ok(call(9))]);
-    let order = served(1, &[Work::Reply, Work::Reply, call(4)]).await;
-    assert_eq!(order, [Err((call(4), 4)), Ok(Work::Reply), Ok(Work::Reply)]);
 }
 
 #[tokio::test]
 async fn a_caller_who_hangs_up_leaves_the_queue_and_takes_no_turn_away() {
     let gate = gate(9);
-    let taken = gate.turn(Work::Reply).await;
+    let taken = gate.take_turn().await;
     let [mut early, mut given, mut last] = [1, 2, 3].map(|at_ms| gate.turn(call(at_ms)).boxed());
     for waiter in [&mut early, &mut given, &mut last] {
         assert!(poll!(waiter).is_pending());
@@ -104,7 +91,7 @@ async fn a_caller_who_hangs_up_leaves_the_queue_and_takes_no_turn_away() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_mix_of_arrivals_and_hang_ups_loses_a_turn_or_starves_a_kind_of_work() {
+async fn no_mix_of_arrivals_and_hang_ups_loses_a_turn_or_starves_a_kind_of_call() {
     const TURNS: usize = 3;
     for seed in 0..20 {
         let (gate, rng) = (Gate::new(TURNS, 40, Instant::now()), &mut StdRng::seed_from_u64(seed));
@@ -113,16 +100,15 @@ async fn no_mix_of_arrivals_and_hang_ups_loses_a_turn_or_starves_a_kind_of_work(
         for step in 0..3_000 {
             tokio::time::advance(Duration::from_millis(SPACING_MS)).await;
             let (host, now_ms) = (rng.gen_range(0..4), step * SPACING_MS);
-            let kinds = [Work::Reply, Work::WideReply, call_from(host, now_ms), spare(host, now_ms)];
-            for (work, chance) in kinds.into_iter().zip([0.2, 0.2, 0.9, 0.7]) {
+            let kinds = [caller(host, now_ms), spare(host, now_ms)];
+            for (work, chance) in kinds.into_iter().zip([1.0, 1.0]) {
                 if rng.gen_bool(chance) {
                     waiting.push((step, work, rng.gen_bool(0.3), gate.turn(work).boxed()));
                 }
             }
             held.pop();
             waiting.retain_mut(|(since, work, is_restless, turn)| {
-                let most = if matches!(work, Work::Call(_)) { 1_500 } else { 20 };
-                assert!(step - *since < most, "seed {seed}: {work:?} is starved");
+                assert!(step - *since < 1_500, "seed {seed}: {work:?} is starved");
                 let is_over = turn.now_or_never().map(|turn| held.extend(turn)).is_some();
                 !(is_over || *is_restless && rng.gen_bool(0.2))
             });
@@ -134,15 +120,13 @@ async fn no_mix_of_arrivals_and_hang_ups_loses_a_turn_or_starves_a_kind_of_work(
 }
 
 #[tokio::test(start_paused = true)]
-async fn calls_wait_once_the_pool_has_enough_while_replies_pass_and_a_refused_call_does_not_count() {
+async fn calls_wait_once_the_pool_has_enough_and_a_refused_call_does_not_count() {
     let gate = gate(9);
     gate.allow(1);
     drop(gate.turn(call(1)).await);
     gate.turn(call(2)).await.unwrap().opened(1);
     let mut waiting = pin!(gate.turn(call(3)));
     assert!(timeout(BLOCK_LAG, &mut waiting).await.is_err());
-    let replies = [Work::WideReply, Work::WideReply, Work::WideReply, Work::Reply, Work::WideReply];
-    timeout(BLOCK_LAG, join_all(replies.map(async |work| drop(gate.turn(work).await)))).await.unwrap();
     assert_eq!(gate.waiting(), 1);
     gate.allow(1);
     assert!(timeout(BLOCK_LAG, waiting).await.unwrap().is_ok());
@@ -152,7 +136,7 @@ async fn calls_wait_once_the_pool_has_enough_while_replies_pass_and_a_refused_ca
 /// With the one turn taken for ever: how a call ends if it shows itself a payslip after this long, and when.
 async fn outcome(capacity: usize, marked_after_ms: u64) -> Option<(Result<bool, Full>, u128)> {
     let (gate, start) = (gate(capacity), Instant::now());
-    let _taken = gate.reply_turn(1).await;
+    let _taken = gate.take_turn().await;
     let turn = gate.call_turn(caller(1, 7), || start.elapsed() >= Duration::from_millis(marked_after_ms));
     let turn = timeout_at(start + 60 * BLOCK_LAG, turn).await.ok()?;
     assert_eq!(gate.waiting(), 0);

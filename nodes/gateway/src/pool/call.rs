@@ -60,11 +60,6 @@ impl Call {
         Self::new(network, id, Way::Ledger(id, Arc::new(signed)), skip, hedge)
     }
 
-    /// How many handles it has.
-    pub fn values(&self) -> usize {
-        self.way.handles().len()
-    }
-
     /// A caller can name any number, so this one must not matter much.
     pub fn bounded_hedge(network: &Network, hedge: u8) -> u8 {
         hedge.min(network.gateways.len().saturating_sub(1) as u8)
