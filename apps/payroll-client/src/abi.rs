@@ -62,6 +62,7 @@ pub(crate) mod network {
 
         function accessOf(address reader, bytes32[] handles, bytes32[][] grants) returns (Access);
         function tableOf(bytes23 id) returns (address app, uint64 blockNumber, uint8 rows);
+        function namedSponsorOf(address app) returns (address);
         function appThatGranted(address reader, bytes32[] list) returns (address);
         function checkSignatures(bytes32 handle, int256 value, bytes signatures);
         function codeOf(bytes32 name) returns (address);

@@ -9,7 +9,7 @@ use veilpay_payroll_rules::sheet::Row;
 use super::{Employer, ProposalFile, ProposalState, Sent};
 use crate::{
     Error, Host, Job, NewTerms, Order, Progress,
-    abi::{Contract, Contract::ContractCalls as Call},
+    abi::{Contract, Contract::ContractCalls as Call, network},
 };
 
 impl<H: Host> Employer<H> {
@@ -72,6 +72,10 @@ impl<H: Host> Employer<H> {
             Job::Call(call) => match Call::abi_decode(call) {
                 Ok(Call::setRates(it)) => Ok(firm.summary().await?.rates == it.next),
                 Ok(Call::setPayees(it)) => Ok(firm.view(Contract::payeesCall {}).await? == it.next),
+                Ok(Call::setSponsor(it)) => {
+                    Ok(firm.view_executor(&[network::namedSponsorOfCall { app: firm.address() }]).await?
+                        == [it.sponsor])
+                }
                 _ => Ok(false),
             },
             _ => Ok(false),

@@ -1,34 +1,42 @@
 //! Asking again for a change that took effect.
 
+use alloy_primitives::Address;
 use futures::executor::block_on;
-use veilpay_payroll_client::{Error, Job, NewTerms, Order, Submitted, Withdrawal};
+use veilpay_payroll_client::{Error, Job, NewTerms, Order, Submitted, Withdrawal, abi::Contract};
 
 use crate::rig::{Desk, Setup, dollars, rows};
 
+/// `job` gives another for each number.
+async fn is_done_while_it_holds(job: impl Fn(&Desk, u8) -> Job) {
+    let desk = Desk::open(Setup { has_approver: true, ..Setup::default() }).await;
+    let (employer, cfo) = (desk.employer().await, desk.officer("cfo").await);
+    let (job, other) = (job(&desk, 6), job(&desk, 7));
+    let submit = async |file| employer.submit(&job, file, None, |_| ()).await.unwrap();
+    let Submitted::Proposed(prepared) = submit(None).await else { panic!("it was sent") };
+    let mut file = employer.propose(&Order::Job(job.clone()), &prepared, Vec::new()).await.unwrap();
+    let (mut proposal, _) = cfo.open_order(&file, Some(desk.address_of("cfo"))).await.unwrap();
+    cfo.countersign(&job, &mut proposal).await.unwrap();
+    file.countersignature = proposal.countersignature;
+    for is_new in [true, false] {
+        assert!(matches!(submit(Some(file.clone())).await, Submitted::Sent(it) if (it.steps != 0) == is_new));
+    }
+    desk.must(other).await;
+    assert!(matches!(submit(Some(file)).await, Submitted::Proposed(_)));
+}
+
 #[test]
 fn terms_that_their_proposal_has_set_are_done_while_they_hold() {
-    block_on(async {
-        let desk = Desk::open(Setup { has_approver: true, ..Setup::default() }).await;
-        let (employer, cfo) = (desk.employer().await, desk.officer("cfo").await);
-        let raise = |salary| {
-            let terms = NewTerms { salary: Some(dollars(salary)), ..NewTerms::default() };
-            Job::SetTerms(rows([(desk.staff()[0], terms)]))
-        };
-        let job = raise(6_000);
-        let submit = async |file| employer.submit(&job, file, None, |_| ()).await.unwrap();
-        let Submitted::Proposed(prepared) = submit(None).await else { panic!("it was sent") };
-        let mut file = employer.propose(&Order::Job(job.clone()), &prepared, Vec::new()).await.unwrap();
-        let (mut proposal, _) = cfo.open_order(&file, Some(desk.address_of("cfo"))).await.unwrap();
-        cfo.countersign(&job, &mut proposal).await.unwrap();
-        file.countersignature = proposal.countersignature;
-        for is_new in [true, false] {
-            assert!(
-                matches!(submit(Some(file.clone())).await, Submitted::Sent(it) if (it.steps != 0) == is_new)
-            );
-        }
-        desk.must(raise(7_000)).await;
-        assert!(matches!(submit(Some(file)).await, Submitted::Proposed(_)));
-    })
+    block_on(is_done_while_it_holds(|desk, thousands| {
+        let terms = NewTerms { salary: Some(dollars(1_000 * u64::from(thousands))), ..NewTerms::default() };
+        Job::SetTerms(rows([(desk.staff()[0], terms)]))
+    }))
+}
+
+#[test]
+fn a_sponsor_that_its_proposal_has_named_is_done_while_it_is_named() {
+    block_on(is_done_while_it_holds(|_, byte| {
+        Job::call(Contract::setSponsorCall { sponsor: Address::repeat_byte(byte) })
+    }))
 }
 
 #[test]
