@@ -25,7 +25,7 @@ const FOOTER = 255
 const ID_BYTES = 23
 const SHAPE_BYTES = 7
 /** By the step's code. */
-const STEP_BYTES = [2, 9, 5, 5, 3, 5, 3, 3, 5, 5, 3, 1]
+const STEP_BYTES = [2, 9, 5, 5, 3, 5, 3, 3, 5, 5, 3, 1, 5]
 
 export type TableRan = ParseEventLogsReturnType<
   typeof executorAbi,

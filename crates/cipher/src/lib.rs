@@ -13,6 +13,7 @@
 //! | whoever reads an amount | [`SessionKey::channels`], [`Combiner::unseal`], [`Combiner::combine`], [`Plaintext::decode_all`] |
 #![warn(missing_docs)]
 
+mod both;
 mod ceremony;
 mod ciphertext;
 mod combine;

@@ -60,6 +60,12 @@ impl Working {
         Self { value: self.value.fold(), ..*self }
     }
 
+    /// As [`Ciphertext::both`].
+    pub fn both(&self, other: &Self, name: &[u8; 32]) -> Self {
+        let whole = |it: &Self| if it.is_halved { it.value.add(&it.value) } else { it.value.clone() };
+        whole(self).both(&whole(other), name).into()
+    }
+
     /// Whether it is the public number zero, whose bytes are all zero. An encrypted zero is not.
     pub fn is_plain_zero(&self) -> bool {
         group::encode(&self.value.points).as_flattened().iter().all(|&byte| byte == 0)

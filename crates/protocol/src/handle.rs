@@ -134,6 +134,8 @@ pub enum Operation<T = Handle> {
     Verdict(Box<BatchInput>),
     /// This ciphertext out of a batch, or zero unless the batch's verdict is zero.
     BatchedInput(T, Bytes),
+    /// Zero only if both are. If the second is a public number other than zero, it is just that.
+    Both(T, T),
 }
 
 impl<T: Copy> Operation<T> {
@@ -141,7 +143,7 @@ impl<T: Copy> Operation<T> {
     pub fn operands(&self) -> impl Iterator<Item = T> + use<T> {
         match *self {
             Self::Input(_) | Self::Verdict(_) | Self::Constant(_) => [None, None],
-            Self::Add(a, b) | Self::Sub(a, b) => [Some(a), Some(b)],
+            Self::Add(a, b) | Self::Sub(a, b) | Self::Both(a, b) => [Some(a), Some(b)],
             Self::Neg(a) | Self::Mul(a, _) | Self::Fold(a) | Self::BatchedInput(a, _) => [Some(a), None],
         }
         .into_iter()
@@ -170,6 +172,7 @@ impl<T: Copy> Operation<T> {
             Self::Fold(a) => Operation::Fold(f(a)?),
             Self::Verdict(ref batch) => Operation::Verdict(batch.clone()),
             Self::BatchedInput(a, ref bytes) => Operation::BatchedInput(f(a)?, bytes.clone()),
+            Self::Both(a, b) => Operation::Both(f(a)?, f(b)?),
         })
     }
 
@@ -183,6 +186,7 @@ impl<T: Copy> Operation<T> {
             Self::Neg(_) => 4,
             Self::Mul(..) => 5,
             Self::Fold(_) => 6,
+            Self::Both(..) => 253,
             Self::Verdict(_) => 254,
             Self::BatchedInput(..) => 255,
         }
@@ -232,7 +236,7 @@ impl Operation {
                 let weight: u128 = (0..a.limbs().min(MAX_LIMBS)).map(|limb| 1 << (8 * limb)).sum();
                 (1, of(a).1 * weight)
             }
-            Self::Verdict(_) | Self::BatchedInput(..) => return None,
+            Self::Verdict(_) | Self::BatchedInput(..) | Self::Both(..) => return None,
         })
     }
 
@@ -245,7 +249,7 @@ impl Operation {
                 (keccak256(&input.bytes), B256::left_padding_from(&tail))
             }
             Self::Constant(value) => (number(value), B256::ZERO),
-            Self::Add(a, b) | Self::Sub(a, b) => (a.0, b.0),
+            Self::Add(a, b) | Self::Sub(a, b) | Self::Both(a, b) => (a.0, b.0),
             Self::Neg(a) | Self::Fold(a) => (a.0, B256::ZERO),
             Self::Mul(a, k) => (a.0, number(k.into())),
             Self::Verdict(ref batch) => (keccak256(&batch.bytes), batch.sender.into_word()),

@@ -152,6 +152,7 @@ fn any_step() -> impl Strategy<Value = Step> {
         (value(), value()).prop_map(|(a, b)| Step::Compute(Operation::Sub(a, b))),
         (value(), value()).prop_map(|(a, b)| Step::Total(a, b)),
         value().prop_map(Step::Check),
+        (value(), value()).prop_map(|(a, b)| Step::Both(a, b)),
     ]
 }
 

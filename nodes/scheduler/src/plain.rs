@@ -78,6 +78,7 @@ pub fn evaluate(operation: &Operation, values: &HashMap<Handle, i64>) -> i64 {
         Operation::Neg(a) => a.wrapping_neg(),
         Operation::Mul(a, factor) => a.wrapping_mul(factor.into()),
         Operation::Fold(a) => a.rotate_left(7),
+        Operation::Both(a, 0) | Operation::Both(_, a) => a,
         Operation::Verdict(batch) => batch.bytes.is_empty().into(),
         Operation::BatchedInput(0, ciphertext) => ciphertext.first().map_or(0, |&byte| byte.into()),
         Operation::BatchedInput(..) => 0,

@@ -22,7 +22,7 @@ impl CostClass {
     pub fn of<T>(operation: &Operation<T>) -> Self {
         match operation {
             Operation::Input(_) | Operation::BatchedInput(..) => Self::Input,
-            Operation::Mul(..) | Operation::Fold(_) => Self::Mul,
+            Operation::Mul(..) | Operation::Fold(_) | Operation::Both(..) => Self::Mul,
             Operation::Constant(_)
             | Operation::Add(..)
             | Operation::Sub(..)

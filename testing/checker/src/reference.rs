@@ -26,6 +26,8 @@ pub enum Step {
     PartialSum(u32, u32),
     /// A fold that states a bound of zero.
     Check(u32),
+    /// The second, unless that is zero. A secret second that is not zero gives what nobody can decode.
+    Both(u32, u32),
     /// Names an operand that the ledger never made.
     Broken,
 }
@@ -55,6 +57,7 @@ impl Step {
             Self::Neg(a) => value(a)?.checked_neg(),
             Self::Mul(a, factor) => value(a)?.checked_mul(factor.into()),
             Self::Fold(a) | Self::Check(a) => value(a),
+            Self::Both(a, b) => value(if value(b)? == 0 { a } else { b }),
             Self::Broken => None,
         }
     }
@@ -66,7 +69,7 @@ impl Step {
         let (limbs, bound) = match self {
             Self::Input(limbs) | Self::Batched(.., limbs) => (limbs.into(), 255),
             Self::Verdict(_) => (1, 1),
-            Self::Check(_) => return shape(result) == (1, 0),
+            Self::Check(_) | Self::Both(..) => return shape(result) == (1, 0),
             Self::Constant(constant) => {
                 let largest = constant.to_le_bytes().into_iter().max().unwrap_or(0);
                 ((constant.checked_ilog2().unwrap_or(0) / 8 + 1).into(), largest.into())

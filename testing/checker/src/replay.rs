@@ -236,6 +236,7 @@ impl Replay {
                 Source::Input { index, limbs } => Some(Step::Batched(place, index, limbs)),
                 Source::Operation(Operation { op, lhs, rhs }) => Step::decode(op, lhs, rhs, position),
                 Source::PartialSum(a, b) => position(a).zip(position(b)).map(|(a, b)| Step::PartialSum(a, b)),
+                Source::Both(a, b) => position(a).zip(position(b)).map(|(a, b)| Step::Both(a, b)),
                 Source::Check(value) => {
                     self.access.publish(result, block);
                     position(value).map(Step::Check)

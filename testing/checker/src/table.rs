@@ -16,8 +16,9 @@ const TOTAL: u8 = 8;
 const DRAIN: u8 = 9;
 const CHECK: u8 = 10;
 const REFUSED: u8 = 11;
+const BOTH: u8 = 12;
 /// In bytes, by the step's code.
-const STEP_SIZES: [usize; 12] = [2, 9, 5, 5, 3, 5, 3, 0, 5, 5, 3, 1];
+const STEP_SIZES: [usize; 13] = [2, 9, 5, 5, 3, 5, 3, 0, 5, 5, 3, 1, 5];
 
 /// How one of a table's results comes about.
 pub enum Source {
@@ -33,6 +34,8 @@ pub enum Source {
     PartialSum(B256, B256),
     /// A fold that decodes only if it is zero.
     Check(B256),
+    /// Zero only if both are.
+    Both(B256, B256),
 }
 
 pub struct Table<'a> {
@@ -145,6 +148,7 @@ impl<'a> Table<'a> {
                         operation(if op == TOTAL { ADD } else { SUB }, value(1)?, sum)
                     }
                     CHECK => Source::Check(value(1)?),
+                    BOTH => Source::Both(value(1)?, value(3)?),
                     REFUSED if result == verdict => continue,
                     REFUSED => operation(FOLD, verdict, B256::ZERO),
                     op => operation(op, value(1)?, B256::ZERO),

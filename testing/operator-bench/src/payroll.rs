@@ -246,7 +246,7 @@ impl Payroll {
             Add(a, b) => a.add(b),
             Sub(a, b) => a.sub(b),
             Mul(a, factor) => a.mul(factor),
-            Operation::Input(_) | Operation::Neg(_) | Operation::Fold(_) => {
+            Operation::Input(_) | Operation::Neg(_) | Operation::Fold(_) | Operation::Both(..) => {
                 unreachable!("no recipe has this")
             }
         };

@@ -12,6 +12,7 @@ const TOTAL: u8 = 8;
 const DRAIN: u8 = 9;
 const CHECK: u8 = 10;
 const REFUSED: u8 = 11;
+const BOTH: u8 = 12;
 
 /// What a step works on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +40,8 @@ pub enum Step {
     Check(Value),
     /// In the footer: one if the inputs' proof fails, and otherwise zero.
     Refused,
+    /// In the footer: [`Operation::Both`], which only another and a check can name.
+    Both(Value, Value),
 }
 
 /// The steps of this code.
@@ -53,6 +56,7 @@ pub fn parse(mut code: &[u8]) -> Result<Vec<Step>, ProgramError> {
             DRAIN => Step::Drain(value(code)?, value(code)?),
             CHECK => Step::Check(value(code)?),
             REFUSED => Step::Refused,
+            BOTH => Step::Both(value(code)?, value(code)?),
             _ => Step::Compute(Operation::read(op, code, value)?),
         });
     }
@@ -75,6 +79,7 @@ pub fn encode(steps: &[Step]) -> Vec<u8> {
             Step::Drain(start, part) => code.extend([&[DRAIN][..], &name(start), &name(part)].concat()),
             Step::Check(value) => code.extend([&[CHECK][..], &name(value)].concat()),
             Step::Refused => code.push(REFUSED),
+            Step::Both(a, b) => code.extend([&[BOTH][..], &name(a), &name(b)].concat()),
         }
     }
     code

@@ -102,6 +102,9 @@ impl Expansion<'_> {
                 Step::Refused if result == self.verdict => continue,
                 Step::Refused if row == FOOTER => Operation::Fold(self.verdict),
                 Step::Check(value) if row == FOOTER => Operation::Fold(self.operand(value, row, index)?),
+                Step::Both(a, b) if row == FOOTER => {
+                    Operation::Both(self.operand(a, row, index)?, self.operand(b, row, index)?)
+                }
                 Step::Total(start, part) if row == FOOTER => {
                     Operation::Add(self.operand(start, row, index)?, self.sum(part, index)?)
                 }

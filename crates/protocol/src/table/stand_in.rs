@@ -55,7 +55,7 @@ fn shapes(call: &Executor::Table) -> Option<Vec<u8>> {
                 let all = shape(of(part)?.limbs().into(), u128::from(of(part)?.bound()) * rows as u128)?;
                 Operation::Add(of(start)?, all).shape()?
             }
-            Step::Check(_) => (1, 0),
+            Step::Check(_) | Step::Both(..) => (1, 0),
             Step::Refused => (1, 1),
         };
         results.push(shape(limbs, bound)?);

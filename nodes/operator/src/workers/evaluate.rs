@@ -61,6 +61,7 @@ impl Evaluator {
                 Operation::Neg(a) => value_of(a)?.neg(),
                 Operation::Mul(a, factor) => value_of(a)?.mul(*factor),
                 Operation::Fold(a) => value_of(a)?.fold(),
+                Operation::Both(a, b) => value_of(a)?.both(value_of(b)?, &step.result.0.0),
             };
             values
                 .insert(step.result, in_best_form(step.result, Arc::new(value.widened(step.result.limbs()))));

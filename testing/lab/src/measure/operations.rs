@@ -42,7 +42,7 @@ impl Cost {
     pub fn of(operation: &Operation) -> Self {
         match operation {
             Operation::Input(_) | Operation::BatchedInput(..) => Self::Input,
-            Operation::Mul(..) | Operation::Fold(_) => Self::Mul,
+            Operation::Mul(..) | Operation::Fold(_) | Operation::Both(..) => Self::Mul,
             Operation::Add(..)
             | Operation::Sub(..)
             | Operation::Neg(_)

@@ -34,7 +34,8 @@ impl Values {
                 let [low, high] = factor.to_le_bytes().map(i64::from);
                 std::array::from_fn(|i| a[i] * low + i.checked_sub(1).map_or(0, |it| a[it] * high))
             }
-            Operation::Fold(a) => std::array::from_fn(|i| if i == 0 { value_of(&a) as i64 } else { 0 }),
+            Operation::Fold(a) => folded(a),
+            Operation::Both(a, b) => folded(if value_of(&b) == 0 { a } else { b }),
         };
         self.0.insert(result, limbs);
     }
@@ -43,6 +44,10 @@ impl Values {
         let limbs = self.0[&Handle(handle)][..Handle(handle).limbs().into()].to_vec();
         Opened { value: value_of(&limbs), limbs }
     }
+}
+
+fn folded(limbs: Limbs) -> Limbs {
+    std::array::from_fn(|i| if i == 0 { value_of(&limbs) as i64 } else { 0 })
 }
 
 fn value_of(limbs: &[i64]) -> i128 {
