@@ -5,6 +5,9 @@ import { execFileSync } from 'node:child_process'
 import { readFileSync, writeFileSync } from 'node:fs'
 
 const CONTRACTS = { 'src/payroll/Firm.sol': 'FirmPayments', 'src/token/Token.sol': 'Token' }
+// The compiler's own sequence without `F`, which copies a function for each constant argument: 1.3 KB in `FirmPayments`.
+const STEPS =
+  'dfDvulfnTUtnIfxa[r]EscLMVcul[j]Trpeulxa[r]cLvifMCTUca[r]LSsTOtfDnca[r]IulcscCTUtvifMx[scCTUt]TOntnfDIulvifMjmul[jul]VcTOculjmul:fDnTOcmuO'
 
 const [out, ...paths] = process.argv.slice(2)
 const wanted = ['evm.bytecode.object', 'evm.deployedBytecode.object', 'evm.deployedBytecode.immutableReferences']
@@ -14,7 +17,7 @@ const input = {
   settings: {
     viaIR: true,
     evmVersion: 'cancun',
-    optimizer: { enabled: true, runs: 10 },
+    optimizer: { enabled: true, runs: 10, details: { yulDetails: { optimizerSteps: STEPS } } },
     metadata: { bytecodeHash: 'none', appendCBOR: false },
     outputSelection: Object.fromEntries(Object.entries(CONTRACTS).map(([path, name]) => [path, { [name]: wanted }])),
   },

@@ -42,7 +42,10 @@ interface IExecutor {
         external
         returns (bytes23 id, bytes memory shapes);
     function shareTables(address account) external;
-    function keptOf(bytes23 id, uint8 row) external view returns (eint[] memory);
+    function keptOf(bytes23 id, uint8 row, uint8 first, uint8 count)
+        external
+        view
+        returns (eint[] memory);
     function recallRows(Header calldata header, eint[] calldata handles) external;
     function hasKept(address app, bytes32 name) external view returns (bool);
     function input(bytes calldata data, address sender, uint8 limbs) external returns (bytes32);
@@ -279,9 +282,18 @@ library Veil {
         _runner().shareTables(account);
     }
 
-    /// @notice The kept steps of an earlier table, in their order: those of `row`, and the footer's.
+    /// @notice An earlier table's kept steps and checks, in their order: those of `row`, and the footer's.
     function keptOf(bytes23 id, uint8 row) internal view returns (eint[] memory) {
-        return _executor().keptOf(id, row);
+        return keptOf(id, row, 0, type(uint8).max);
+    }
+
+    /// @notice At most `count` of them, from position `first`. Every eight take a slot to read.
+    function keptOf(bytes23 id, uint8 row, uint8 first, uint8 count)
+        internal
+        view
+        returns (eint[] memory)
+    {
+        return _executor().keptOf(id, row, first, count);
     }
 
     /// @notice Lets this contract use values of its own table that it granted but did not keep, until

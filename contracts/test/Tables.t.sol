@@ -31,8 +31,10 @@ contract TablesTest is Sample {
         vm.assertEq(_open(_at(second, 2, BALANCE), _account(2)), 300 + 306);
         vm.assertEq(_open(_at(second, FOOTER, TOTAL), OFFICE), 3 * 510 + 3 * 303);
 
-        bytes32[] memory kept = executor.keptOf(bytes23(second), 1);
+        bytes32[] memory kept = executor.keptOf(bytes23(second), 1, 0, 255);
         vm.assertEq(kept.length, 2);
+        vm.assertEq(executor.keptOf(bytes23(second), 1, 0, 1).length, 1);
+        vm.assertEq(executor.keptOf(bytes23(second), 1, 1, 9)[0], kept[1]);
         vm.assertEq(kept[0], _handle(second, 1, BALANCE));
         vm.assertEq(kept[1], _handle(second, FOOTER, TOTAL));
         (address app, uint64 blockNumber, uint8 rows) = executor.tableOf(bytes23(second));
@@ -65,6 +67,27 @@ contract TablesTest is Sample {
         table.kept |= 1 << 5;
         _refuse(table, Interpreter.MalformedProgram.selector);
         (table.kept, table.code) = (0, bytes.concat(table.code, hex"040005"));
+        _refuse(table, Interpreter.MalformedProgram.selector);
+    }
+
+    function test_onlyACheckShowsAnythingOfBoth() public {
+        Table memory table = _sample(2);
+        bytes memory code = bytes.concat(table.code, hex"0b" hex"0c00030004" hex"0c00050004");
+        (table.code, table.inputs) = (bytes.concat(code, hex"0a0006"), _amounts(2, false));
+        bytes memory ran = _ran(table);
+        vm.assertEq(_open(_at(ran, FOOTER, 7), address(0)), 1);
+        vm.assertFalse(executor.isPublic(_handle(ran, FOOTER, 5)));
+        vm.assertFalse(executor.canUse(_handle(ran, FOOTER, 5), address(this)));
+
+        bytes[4] memory others =
+            [bytes(hex"040005"), hex"0201000006", hex"0c00000004", hex"0a00060c00040007"];
+        for (uint256 i; i < others.length; ++i) {
+            table.code = bytes.concat(code, others[i]);
+            _refuse(table, Interpreter.MalformedProgram.selector);
+        }
+        (table.code, table.kept) = (code, 1 << 5);
+        _refuse(table, Interpreter.MalformedProgram.selector);
+        (table.kept, table.readerGrants) = (0, 1 << 6);
         _refuse(table, Interpreter.MalformedProgram.selector);
     }
 
@@ -131,7 +154,7 @@ contract TablesTest is Sample {
             hex"0801000100", // a total of what no row has
             hex"0800020002", // a total that starts from a row's step
             hex"070100", // a mark
-            hex"0c",
+            hex"0d",
             hex"020100" // cut short
         ];
         Table memory table = _sample(2);
@@ -158,7 +181,7 @@ contract TablesTest is Sample {
             table.code = bytes.concat(table.code, hex"040100");
         }
         table.kept = type(uint128).max;
-        bytes32[] memory kept = executor.keptOf(bytes23(_ran(table)), 0);
+        bytes32[] memory kept = executor.keptOf(bytes23(_ran(table)), 0, 0, 255);
         for (uint256 step; step < 128; ++step) {
             vm.assertTrue(executor.canUse(kept[step], address(this)));
             vm.assertFalse(executor.canUse(kept[step] ^ bytes32(uint256(128 << 56)), address(this)));

@@ -46,9 +46,14 @@ impl<H: Host> Firm<H> {
     ) -> Result<Vec<abi::Standing>, Error> {
         let call = |accounts| standingsOfCall { period: Period { first, last, offCycle }, accounts };
         let found = self.view_list(accounts, call).await?;
-        let salaries = accounts.iter().zip(&found);
-        let salaries =
-            salaries.map(|(&account, it)| Contract::salaryAtCall { account, number: it.entry.salary });
+        let records = self.earlier_workers(accounts).await?;
+        let salaries = accounts.iter().zip(&found).zip(records).map(|((&account, it), record)| {
+            let is_owed = it.daysPaid == 0 && offCycle.is_zero();
+            Contract::salaryAtCall {
+                account,
+                number: if is_owed { record.worker.salaries } else { it.entry.salary },
+            }
+        });
         let salaries = self.view_each(salaries).await?;
         let standings =
             found.into_iter().zip(salaries).map(|(Standing { daysPaid, entry, index }, salary)| {

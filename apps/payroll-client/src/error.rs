@@ -5,6 +5,9 @@ use veilpay_payroll_rules::{AmountError, Cents, Micros, PaidBeyond, Period, shee
 
 use crate::{Funds, HostError, PayPeriod, Progress, abi::Contract::ContractErrors as Refusal};
 
+pub(crate) const NO_SALARY_YET: &str =
+    "has no salary at this address for a period that began so early. Pay it itemised";
+
 /// Why something was not done, or not all of it. No message names a flag or a button.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each has its message")]
@@ -298,6 +301,7 @@ fn explain(refusal: &Refusal) -> String {
         Refusal::NotAToken(it) => format!("{} is not a token of this network", it.token),
         Refusal::InvalidPayee(it) => format!("{} is a contract, and could spend no tokens. If it is a wallet, it must first look at its balance in this token", it.payee),
         Refusal::LimitNotFunded(_) => "the employer has not yet funded this credit limit".into(),
+        Refusal::NoSalaryYet(it) => format!("{} {NO_SALARY_YET}", it.account),
         Refusal::TooManyRunsDue(_) => "32 runs are due, which must be released first".into(),
         Refusal::BalanceFull(it) => format!("{} can get no more payments from this firm", it.account),
         Refusal::OtherRecipient(it) => {

@@ -124,7 +124,7 @@ pub trait Host: Clone {
     /// Decrypts up to 32 handles that are one whole granted list, or were each granted alone or by a table's rule.
     async fn open(&self, reader: Address, handles: &[B256], how: Opening) -> Result<Vec<Opened>, HostError>;
 
-    /// A public value, with the key nodes' signatures on it.
+    /// A public value, with the key nodes' signatures on it. A table's check that is not zero gives one, and none.
     async fn attest(&self, handle: B256) -> Result<(i128, Bytes), HostError>;
 }
 

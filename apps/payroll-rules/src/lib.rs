@@ -23,9 +23,9 @@ pub use money::{AMOUNT_LIMBS, AmountError, Cents, Micros, Rate};
 pub use period::{Period, PeriodError, PeriodName};
 pub use review::{
     Employee, Finding, HireFacts, Hired, Line, Member, Names, PayFacts, Review, Roster, RosterFacts,
-    RosterOptions, Severity, Summary, Verdict, changes_since, is_contract, is_unusual_raise, later_salaries,
-    lost_raises, new_numbers, paid_elsewhere, plan_roster, raises_in, review_dismissals, review_hire,
-    review_pay, review_terms, review_unopened, second_wallets, wrong_numbers,
+    RosterOptions, Severity, Summary, Verdict, changes_since, earlier_salaries, is_contract,
+    is_unusual_raise, lost_raises, new_numbers, paid_elsewhere, plan_roster, raises_in, review_dismissals,
+    review_hire, review_pay, review_terms, review_unopened, second_wallets, wrong_numbers,
 };
 pub use staff::{Raise, Staff, StaffMember, number_key};
 pub use typos::means;

@@ -105,37 +105,36 @@ library KeptSteps {
             && _rowsWith(table, table.words[0], uint256(handle)) != 0;
     }
 
-    /// @notice The kept steps of `row`, and then the footer's.
-    function handles(StoredTable storage table, bytes23 id, uint8 row)
+    /// @notice At most `count` of the kept steps and checks, from position `first`: those of `row`,
+    /// and then the footer's.
+    function handles(StoredTable storage table, bytes23 id, uint8 row, uint8 first, uint8 count)
         internal
         view
         returns (bytes32[] memory list)
     {
         (bytes32 inRow, bytes32 inFooter) = (Tables.inRow(id, row), Tables.inRow(id, Tables.FOOTER));
+        (uint256 index, uint256 left) = (HEAD_PIECES + first, count);
         assembly ("memory-safe") {
             list := mload(0x40)
-            let end := list
-            let word := sload(table.slot)
-            let rowSteps := and(shr(72, word), 0xff)
-            word := shr(128, word)
-            for { let index := HEAD_PIECES } and(word, 0xffffffff) {} {
-                let bound := shl(and(shr(17, word), 31), and(word, 0x1ffff))
-                if bound {
-                    let step := and(shr(25, word), 0x7f)
-                    let tail :=
-                        or(shl(56, step), or(shl(48, add(and(shr(22, word), 7), 129)), bound))
-                    end := add(end, 32)
-                    mstore(end, or(inFooter, tail))
-                    if lt(step, rowSteps) { mstore(end, or(inRow, tail)) }
-                }
+            let end := add(list, 32)
+            let rowSteps := and(shr(72, sload(table.slot)), 0xff)
+            let word := shr(shl(5, and(index, 7)), sload(add(table.slot, shr(3, index))))
+            for {} mul(left, and(word, 0xffffffff)) {} {
+                let tail :=
+                    or(shl(31, and(word, 0xfe000000)), shl(48, add(and(shr(22, word), 7), 129)))
+                tail := or(tail, shl(and(shr(17, word), 31), and(word, 0x1ffff)))
+                mstore(end, or(inFooter, tail))
+                if lt(shr(56, tail), rowSteps) { mstore(end, or(inRow, tail)) }
+                end := add(end, 32)
                 word := shr(32, word)
                 index := add(index, 1)
+                left := sub(left, 1)
                 if iszero(and(index, 7)) {
-                    word := sload(add(table.slot, shr(3, index)))
+                    if left { word := sload(add(table.slot, shr(3, index))) }
                 }
             }
-            mstore(list, shr(5, sub(end, list)))
-            mstore(0x40, add(end, 32))
+            mstore(list, sub(shr(5, sub(end, list)), 1))
+            mstore(0x40, end)
         }
     }
 

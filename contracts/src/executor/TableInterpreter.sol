@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {CONSTANT, FOLD, Handles, INPUT, MUL, NEG, SUB} from "../lib/Handles.sol";
+import {CONSTANT, FOLD, Handles, INPUT, MUL, NEG} from "../lib/Handles.sol";
 import {Table, Tables} from "../lib/Tables.sol";
 import {Words} from "../lib/Words.sol";
 import {Interpreter} from "./Interpreter.sol";
@@ -20,6 +20,8 @@ struct TableFrame {
     /// @dev Seven bytes for each step, as the header has them.
     bytes shapes;
     uint256 checks;
+    /// @dev The steps of `Both`, whose values have no bound.
+    uint256 pairs;
     /// @dev What is to be stored, and how many pieces that has.
     uint256[17] words;
     uint256 pieces;
@@ -45,6 +47,7 @@ struct TableFrame {
 ///     Total (8), Drain (9)  a value, to which a row's value is added (or from which it is taken) for each row
 ///     Check (10)            a value, folded, which anyone may then test for zero
 ///     Refused (11)          nothing. It is one if the inputs' proof fails, and else zero.
+///     Both (12)             two values, and is zero only if both are. Only `Both` and `Check` can name it.
 ///
 /// A value is two bytes: an earlier step, 256 plus the index of a shared value, or 512 plus a column.
 /// The footer can name neither a row's step nor a column, but to total it.
@@ -54,11 +57,14 @@ library TableInterpreter {
     uint256 internal constant MAX_LIMBS = 4096;
 
     uint256 private constant TOTAL = 8;
-    uint256 private constant DRAIN = 9;
     uint256 private constant CHECK = 10;
     uint256 private constant REFUSED = 11;
+    uint256 private constant BOTH = 12;
+    /// @dev A bit for each step that adds or subtracts, and for `CHECK` and `BOTH`.
+    uint256 private constant SUMS = 0x30c;
+    uint256 private constant TESTS = 0x1400;
     /// @dev By a step's first byte.
-    bytes32 private constant STEP_SIZES = hex"020905050305030005050301";
+    bytes32 private constant STEP_SIZES = hex"02090505030503000505030105";
 
     /// @notice The inputs are damaged, or were made for another network, contract, sender or table.
     error ForeignInput();
@@ -73,7 +79,8 @@ library TableInterpreter {
         uint256 granted = kept | table.rowGrants | table.readerGrants;
         require(
             step != 0 && frame.rowSteps <= step && (granted | table.marked) >> step == 0
-                && table.rowGrants >> frame.rowSteps == 0 && granted & frame.checks == 0,
+                && table.rowGrants >> frame.rowSteps == 0
+                && granted & (frame.checks | frame.pairs) == 0,
             Interpreter.MalformedProgram()
         );
         require(frame.operations <= MAX_OPERATIONS, Interpreter.ProgramTooLong());
@@ -111,43 +118,46 @@ library TableInterpreter {
         pure
         returns (uint256 step)
     {
-        uint256 position;
-        for (; position < code.length; ++step) {
-            uint256 word;
-            assembly ("memory-safe") {
-                word := mload(add(add(code, 32), position))
-                position := add(position, byte(byte(0, word), STEP_SIZES))
+        (uint256 position, uint256 size) = (0, code.length);
+        unchecked {
+            for (; position < size; ++step) {
+                if (step == MAX_STEPS) revert Interpreter.ProgramTooLong();
+                (uint256 word, uint256 op, uint256 shape) = (0, 0, 0);
+                assembly ("memory-safe") {
+                    word := mload(add(add(code, 32), position))
+                    op := byte(0, word)
+                    position := add(position, byte(op, STEP_SIZES))
+                }
+                shape = SUMS >> op & 1 == 0 ? _other(frame, word, step) : _sum(frame, word, step);
+                if ((kept >> step | 1 << CHECK >> op) & 1 != 0) {
+                    shape = KeptSteps.pack(frame.words, frame.pieces++, step, shape, op == CHECK);
+                }
+                assembly ("memory-safe") {
+                    let list := mload(frame)
+                    let end := add(shl(5, step), 32)
+                    mstore(list, end)
+                    mstore(add(list, end), mul(shape, iszero(and(shr(op, TESTS), 1))))
+                    mstore(add(mload(add(frame, 160)), add(mul(step, 7), 32)), shl(200, shape))
+                }
             }
-            if (step == MAX_STEPS) revert Interpreter.ProgramTooLong();
-            uint256 shape = _sum(frame, word, step);
-            if (shape == 0) shape = _other(frame, word, step);
-            if (kept >> step & 1 == 1 || word >> 248 == CHECK) shape = _keep(frame, step, shape);
+            require(position == size, Interpreter.MalformedProgram());
             assembly ("memory-safe") {
-                let list := mload(frame)
-                mstore(list, add(mload(list), 32))
-                mstore(add(list, mload(list)), mul(shape, iszero(eq(byte(0, word), CHECK))))
-                list := mload(add(frame, 160))
-                mstore(add(add(list, 32), mload(list)), shl(200, shape))
-                mstore(list, add(mload(list), 7))
+                mstore(mload(add(frame, 160)), mul(step, 7))
             }
+            frame.operations += frame.rowSteps * (frame.rows - 1) + step;
         }
-        require(position == code.length, Interpreter.MalformedProgram());
-        frame.operations += frame.rowSteps * (frame.rows - 1) + step;
     }
 
-    /// @dev The shape of an addition, a subtraction or a total, and zero for any other step. These are
-    /// most steps, so they do without the dearer `Handles.shape`.
+    /// @dev The shape of an addition, a subtraction or a total. These are most steps, so they do
+    /// without the dearer `Handles.shape`.
     function _sum(TableFrame memory frame, uint256 word, uint256 step)
         private
         pure
         returns (uint256 shape)
     {
-        uint256 op = word >> 248;
-        if (op | 1 != SUB && op | 1 != DRAIN) return 0;
-        bool isInRow = step < frame.rowSteps;
+        (bool isInRow, uint256 times) = (step < frame.rowSteps, 1);
         uint256 lhs = _value(frame, word >> 232, isInRow);
-        uint256 times = 1;
-        if (op >= TOTAL) {
+        if (word >= TOTAL << 248) {
             uint256 part = word >> 216 & 0xffff;
             if (isInRow || part >= frame.rowSteps && part < 512) {
                 revert Interpreter.MalformedProgram();
@@ -188,25 +198,20 @@ library TableInterpreter {
                 return shape;
             }
             if (op == CONSTANT) return Handles.shape(op, word >> 184 & type(uint64).max, 0);
-            if (isInRow || op != CHECK && op != REFUSED) revert Interpreter.MalformedProgram();
+            if (isInRow || op < CHECK || op > BOTH) revert Interpreter.MalformedProgram();
             if (op == REFUSED) return 1 << 48 | 1;
-            _value(frame, word >> 232, false);
-            frame.checks |= 1 << step;
+            _checkTested(frame, word >> 232);
+            if (op == BOTH) _checkTested(frame, word >> 216);
+            if (op == BOTH) frame.pairs |= 1 << step;
+            else frame.checks |= 1 << step;
             ++frame.multiplications;
             // It claims to be zero, so no other value can be decoded, however wide the limbs were.
             return 1 << 48;
         }
     }
 
-    function _keep(TableFrame memory frame, uint256 step, uint256 shape)
-        private
-        pure
-        returns (uint256)
-    {
-        unchecked {
-            return
-                KeptSteps.pack(frame.words, frame.pieces++, step, shape, frame.checks >> step != 0);
-        }
+    function _checkTested(TableFrame memory frame, uint256 bits) private pure {
+        if (frame.pairs >> (bits & 0xffff) & 1 == 0) _value(frame, bits, false);
     }
 
     /// @dev The shape that the last two bytes of `bits` name.

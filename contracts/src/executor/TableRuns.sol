@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {Debt, Debts} from "../lib/Debt.sol";
+import {Debt, Debts, NO_DEBT} from "../lib/Debt.sol";
 import {Handles} from "../lib/Handles.sol";
 import {Header, Table, Tables} from "../lib/Tables.sol";
 import {Words} from "../lib/Words.sol";
@@ -62,9 +62,14 @@ abstract contract TableRuns is PermanentGrants {
         _isSharedWith[_ownNumber()][account] = true;
     }
 
-    /// @notice The handles of a table's kept steps, in their order: those of `row`, and the footer's.
-    function keptOf(bytes23 id, uint8 row) external view returns (bytes32[] memory) {
-        return _tables[id].handles(id, row);
+    /// @notice The handles of a table's kept steps and checks, in their order: those of `row`, and the
+    /// footer's. It gives at most `count`, from position `first`.
+    function keptOf(bytes23 id, uint8 row, uint8 first, uint8 count)
+        external
+        view
+        returns (bytes32[] memory)
+    {
+        return _tables[id].handles(id, row, first, count);
     }
 
     /// @dev Returns the distinct debts on the caller's rights.
@@ -113,21 +118,25 @@ abstract contract TableRuns is PermanentGrants {
             assembly ("memory-safe") {
                 handle := calldataload(add(cells.offset, position))
             }
-            (uint256 rows, Debt debt) = _keptRight(handle, msg.sender);
+            (uint256 rows, Debt debt) = (0, NO_DEBT);
+            if (uint256(handle) & Tables.IN_TABLE != 0) {
+                (rows, debt) = _keptRight(handle, msg.sender);
+            }
             if (rows == 0) debt = _requireUse(handle);
             if (Debt.unwrap(debt) != 0) Debts.insert(parents, Debt.unwrap(debt));
             widest = Handles.widest(widest, uint256(handle));
             // Passes the cells below that are the same value, or the same kept step in another row.
             assembly ("memory-safe") {
                 rows := and(rows, 0xff)
-                for { position := add(position, stride) } lt(position, cells.length) {} {
-                    let next := calldataload(add(cells.offset, position))
-                    if xor(next, handle) {
-                        if and(xor(next, handle), not(shl(64, 0xff))) { break }
-                        if iszero(lt(byte(23, next), rows)) { break }
-                    }
-                    position := add(position, stride)
+                let mask := not(mul(shl(64, 0xff), gt(rows, 0)))
+                if iszero(rows) { rows := 256 }
+                let end := add(cells.offset, cells.length)
+                let next := add(add(cells.offset, position), stride)
+                for {} and(lt(next, end), lt(byte(23, calldataload(next)), rows)) {} {
+                    if and(xor(calldataload(next), handle), mask) { break }
+                    next := add(next, stride)
                 }
+                position := sub(next, cells.offset)
             }
         }
     }

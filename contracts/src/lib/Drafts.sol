@@ -35,6 +35,7 @@ library Drafts {
     uint256 private constant DRAIN = 9;
     uint256 private constant CHECK = 10;
     uint256 private constant REFUSED = 11;
+    uint256 private constant BOTH = 12;
 
     uint256 private constant FIRST_SHARED = 257;
     uint256 private constant FIRST_COLUMN = 513;
@@ -94,6 +95,13 @@ library Drafts {
     /// @dev If it is not, they publish it. No later step can name the check.
     function check(Draft memory t, Term value) internal pure returns (Term) {
         return _step(t, CHECK << 16 | _name(value), 3);
+    }
+
+    /// @notice In the footer: what is zero only if both are, so that one check serves several values.
+    /// If `b` follows from constants and `refused` alone, and is not zero, it shows nothing of `a`.
+    /// @dev Only `both` and `check` can name it.
+    function both(Draft memory t, Term a, Term b) internal pure returns (Term) {
+        return _join(t, BOTH, a, b);
     }
 
     /// @notice In the footer: 1 if the proof of the inputs fails, which makes them all zero. Else 0.

@@ -34,10 +34,15 @@ library Signatures {
 
     /// @notice The signer, or the zero address unless the signature is in its one canonical form.
     function signer(bytes32 hash, bytes calldata signature) internal pure returns (address) {
-        if (signature.length != LENGTH) return address(0);
-        bytes32 s = bytes32(signature[32:64]);
-        if (uint256(s) > HALF_CURVE_ORDER) return address(0);
-        return ecrecover(hash, uint8(signature[64]), bytes32(signature[:32]), s);
+        (bytes32 r, bytes32 s, uint8 v) = (0, 0, 0);
+        // Slices would cost a fifth as much as the recovery does.
+        assembly ("memory-safe") {
+            r := calldataload(signature.offset)
+            s := calldataload(add(signature.offset, 32))
+            v := byte(0, calldataload(add(signature.offset, 64)))
+        }
+        if (signature.length != LENGTH || uint256(s) > HALF_CURVE_ORDER) return address(0);
+        return ecrecover(hash, v, r, s);
     }
 
     /// @notice Whether a key, or a contract wallet, has signed. An account that delegates may do either.

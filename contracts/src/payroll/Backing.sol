@@ -50,7 +50,7 @@ abstract contract Backing is State {
 
     /// @dev What is set aside of a line for a payee, or unset.
     function _poolOf(address payee, uint256 line) internal view returns (eint sum) {
-        if (_pools[payee].opensAt[line] != 0) sum = _pools[payee].lines[line];
+        if (!_hasNoPools && _pools[payee].opensAt[line] != 0) sum = _pools[payee].lines[line];
     }
 
     function _plus(eint sum, eint part) internal returns (eint) {
@@ -64,7 +64,7 @@ abstract contract Backing is State {
     }
 
     function _setPayees(address[PAYEES] memory next) internal {
-        _payees = next;
+        (_payees, _hasNoPools) = (next, false);
         _checkPayees(PAYEES);
         emit PayeesChanged(next);
     }
@@ -74,7 +74,9 @@ abstract contract Backing is State {
         for (uint256 i; i < PAYEES; ++i) {
             if (_payees[i] == old) (_payees[i], hasChanged) = (next, true);
         }
-        if (hasChanged) emit PayeesChanged(_payees);
+        if (!hasChanged) return;
+        _hasNoPools = false;
+        emit PayeesChanged(_payees);
     }
 
     /// @dev Where an earlier reader is to be paid, that was meant for its wallet.

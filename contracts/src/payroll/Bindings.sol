@@ -14,8 +14,12 @@ library Bindings {
         pure
         returns (address)
     {
-        bytes32 hash = keccak256(abi.encode(key(period), keccak256(abi.encodePacked(accounts))));
-        return address(uint160(uint256(hash)));
+        bytes32 list;
+        assembly ("memory-safe") {
+            calldatacopy(mload(0x40), accounts.offset, shl(5, accounts.length))
+            list := keccak256(mload(0x40), shl(5, accounts.length))
+        }
+        return address(uint160(uint256(keccak256(abi.encode(key(period), list)))));
     }
 
     /// @notice An itemised net that stands alone, and each input of a payment from before tables.

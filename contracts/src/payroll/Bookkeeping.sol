@@ -23,6 +23,15 @@ import {
 abstract contract Bookkeeping is Sums {
     using Drafts for Results;
 
+    /// @dev An earlier batch that has some workers' sums.
+    struct Source {
+        uint256 batch;
+        /// @dev Those of one of its rows.
+        eint[] sums;
+        /// @dev See `_saveFunded`.
+        bool needsSaving;
+    }
+
     /// @dev A batch while it is written.
     struct Sheet {
         uint24 run;
@@ -38,10 +47,11 @@ abstract contract Bookkeeping is Sums {
         /// @dev Whose balance has the largest bound, which all rows will share, and that bound.
         address fullest;
         uint256 bound;
-        /// @dev The sums of earlier batches' first rows, by the batch's number modulo the size. A run's
-        /// workers mostly come from a few, and asking the Executor costs as much as a row's storage.
-        uint24[8] knownBatches;
-        eint[][8] knownSums;
+        /// @dev By the batch's number modulo the size. A run's workers mostly come from a few, and asking
+        /// the Executor costs as much as a row's storage.
+        Source[8] sources;
+        /// @dev The sums with which a year begins.
+        eint[] zeros;
     }
 
     /// @param index Among the worker's entries of the run's year.
@@ -69,6 +79,7 @@ abstract contract Bookkeeping is Sums {
     function _openSheet(Sheet memory sheet, uint24 run, uint256 rows, eint refused) internal {
         _draft(sheet, run, rows);
         (sheet.accounts, sheet.indexes) = (new address[](rows), new uint16[](rows));
+        sheet.zeros = _repeat(_zero, SUMS);
         eint[] memory books = _runs[run].bookedAt != 0
             ? _recallBooks(run)
             : _repeat(_zero, sheet.isItemised ? BOOKS + EXTRAS : BOOKS);
@@ -82,15 +93,18 @@ abstract contract Bookkeeping is Sums {
 
     /// @dev Gives the next row to a worker, with its sums. It moves the worker into the present year.
     /// @param detail See `BatchRecord.links`.
-    function _addRow(Sheet memory sheet, address account, uint16 detail) internal {
+    function _addRow(Sheet memory sheet, address account, uint16 detail)
+        internal
+        returns (uint32 place)
+    {
         (WorkerRecord storage worker, uint256 row) = (_workers[account], sheet.rows++);
         _setCells(sheet, row, Recipes.FIRST_SUM, _takeSums(sheet, account, worker));
         _batches[sheet.number].links[row] = uint48(worker.place) << 16 | detail;
         // forge-lint: disable-next-line(unsafe-typecast)
-        worker.place = uint32(sheet.number) << 8 | uint8(row);
+        worker.place = place = uint32(sheet.number) << 8 | uint8(row);
         if (sheet.isItemised) {
             _setCells(sheet, row, Recipes.FIRST_SUM + SUMS, _recallExtras(account, _year));
-            _years[account][_year].extrasAt = worker.place;
+            _years[account][_year].extrasAt = place;
         }
         sheet.accounts[row] = account;
         sheet.recipe.draft.table.accounts[row] = _readerOf(account);
@@ -130,14 +144,9 @@ abstract contract Bookkeeping is Sums {
         (batch.isItemised, batch.isReversal) = (sheet.isItemised, recipe.reverses);
 
         eint net = results.valueOf(0, recipe.net);
-        for (uint256 row; row < sheet.rows; ++row) {
-            emit Posted(
-                sheet.run,
-                sheet.accounts[row],
-                sheet.indexes[row],
-                recipe.reverses,
-                _inRow(net, row)
-            );
+        (address[] memory accounts, uint16[] memory indexes) = (sheet.accounts, sheet.indexes);
+        for (uint256 row; row < accounts.length; ++row) {
+            emit Posted(sheet.run, accounts[row], indexes[row], recipe.reverses, _inRow(net, row));
         }
         _book(sheet, results);
     }
@@ -161,45 +170,50 @@ abstract contract Bookkeeping is Sums {
         private
         returns (eint[] memory sums)
     {
-        (uint16 year, uint32 place, eint balance) = (worker.year, worker.place, _zero);
+        (uint16 year, uint32 place, eint balance) = (worker.year, worker.place, eint.wrap(0));
         if (year != 0) {
-            sums = place == 0 ? _recallSums(account, year) : _sumsOfRow(sheet, place);
+            bool needsSaving;
+            if (place == 0) {
+                (sums, needsSaving) = (_recallSums(account, year), _isBacked());
+            } else {
+                Source memory source = sheet.sources[(place >> 8) % 8];
+                if (source.batch != place >> 8) _find(source, place);
+                (sums, needsSaving) = (source.sums, source.needsSaving);
+                _moveTo(sums, place);
+            }
             balance = sums[BALANCE];
             if (balance.bound() > sheet.bound) {
                 (sheet.fullest, sheet.bound) = (account, balance.bound());
             }
-            if (_isBacked()) _saveFunded(account, place, balance);
+            if (needsSaving) _saveFunded(account, place, balance);
             if (year == _year) return sums;
             Year storage record = _years[account][year];
             if (place != 0) (record.last, record.count) = (place, worker.entries);
         }
-        sums = _repeat(_zero, SUMS);
-        sums[BALANCE] = balance;
+        sums = sheet.zeros;
+        sums[BALANCE] = _orZero(balance);
         (worker.year, worker.entries) = (_year, 0);
     }
 
     /// @dev Stores a worker's funded balance, unless `_fundedBalance` will find it behind the new row.
     function _saveFunded(address account, uint32 place, eint balance) private {
-        uint24 run = place == 0 ? _lastRunOf(account) : _batchAt(place).run;
+        uint24 run = _lastRunOf(account);
         if (run > _fundedRuns) _holdings[account].funded = _fundedBalance(account);
         else if (place == 0 || run <= _unbackedRuns) _keepFunded(account, balance);
     }
 
-    function _sumsOfRow(Sheet memory sheet, uint32 place)
-        private
-        view
-        returns (eint[] memory sums)
-    {
-        // forge-lint: disable-next-line(unsafe-typecast)
-        (uint24 batch, uint256 slot) = (uint24(place >> 8), (place >> 8) % 8);
-        if (sheet.knownBatches[slot] != batch) {
-            (sheet.knownBatches[slot], sheet.knownSums[slot]) = (batch, _sumsAt(place));
-        }
-        sums = sheet.knownSums[slot];
+    function _find(Source memory source, uint32 place) private view {
+        uint24 run = _batchAt(place).run;
+        (source.batch, source.sums) = (place >> 8, _sumsAt(place));
+        source.needsSaving = _isBacked() && (run > _fundedRuns || run <= _unbackedRuns);
+    }
+
+    /// @dev Turns the handles of a batch's row into those of the row at `place`.
+    function _moveTo(eint[] memory sums, uint32 place) private pure {
         assembly ("memory-safe") {
-            let row := shl(64, and(place, 0xff))
-            for { let item := add(sums, shl(5, SUMS)) } gt(item, sums) { item := sub(item, 32) } {
-                mstore(item, or(and(mload(item), not(shl(64, 0xff))), row))
+            for { let row := add(sums, add(shl(5, SUMS), 23)) } gt(row, add(sums, 32)) {} {
+                mstore8(row, place)
+                row := sub(row, 32)
             }
         }
     }

@@ -38,8 +38,8 @@ abstract contract Fundings is Requests, Treasury, Holds, Payees {
         Table memory table = proof.draft.table;
         (table.accounts, table.reader) = (new address[](1), _officers.reader);
         (table.inputs, table.sender) = (inputs, Bindings.firm());
-        (eint lost, Term count) = (_lost(), Term.wrap(0));
-        if (lost.isInitialized()) count = proof.draft.load(lost);
+        (eint lost, Term count) = (_lost(), proof.draft.refused());
+        if (lost.isInitialized()) count = proof.draft.add(count, proof.draft.load(lost));
         _findDue(proof, 0, new Term[](0), count);
         _takeWitnesses(proof, _widthsOf(proof, isInParts));
         _prove(proof, isInParts, linesApart);
@@ -61,13 +61,13 @@ abstract contract Fundings is Requests, Treasury, Holds, Payees {
         for (uint256 i; i < checks.length; ++i) {
             checks[i].checkSignatures(0, signatures[i]);
         }
-        eint[] memory results = _resultsOf(funding.steps, checks[0]);
+        eint[] memory results = _resultsOf(funding, checks[0]);
         (funding.steps, _fundingCount, _awaitsFunding) = (0, _fundingCount + 1, false);
         if (results[RESERVES].isInitialized()) _reserved = results[RESERVES];
         // Clients watch the handle, so it is new in either case.
         if (_isSame(basis, _treasury)) _setKeptTreasury(results[FUNDED_TREASURY]);
         else _setTreasury(_treasury.add(_zero));
-        if (funding.reader != bytes13(bytes20(_officers.reader))) {
+        if (funding.reader != bytes12(bytes20(_officers.reader))) {
             _show(_treasury, _officers.reader);
             _show(_reserved, _officers.reader);
         }
@@ -96,15 +96,22 @@ abstract contract Fundings is Requests, Treasury, Holds, Payees {
     }
 
     /// @param check Any of the funding's, which names its table.
-    function _resultsOf(uint256 steps, eint check) private view returns (eint[] memory results) {
+    function _resultsOf(Funding storage funding, eint check)
+        private
+        view
+        returns (eint[] memory results)
+    {
         // forge-lint: disable-next-line(unsafe-typecast)
-        eint[] memory kept = Veil.keptOf(bytes23(eint.unwrap(check)), 0);
+        (bytes23 table, uint256 steps) = (bytes23(eint.unwrap(check)), funding.steps);
+        eint[] memory kept = Veil.keptOf(table, 0, funding.first, type(uint8).max);
         results = new eint[](FUNDING_RESULTS);
-        for (uint256 i; steps != 0; (i, steps) = (i + 1, steps >> 8)) {
-            if (steps & 0xff == 0) continue;
-            uint256 found = kept.length - 1;
-            while (uint8(eint.unwrap(kept[found])[24]) + 1 != steps & 0xff) --found;
-            results[i] = kept[found];
+        unchecked {
+            for (uint256 i; steps != 0; (i, steps) = (i + 1, steps >> 8)) {
+                if (steps & 0xff == 0) continue;
+                uint256 found = kept.length - 1;
+                while (uint8(eint.unwrap(kept[found])[24]) != (steps & 0xff) - 1) --found;
+                results[i] = kept[found];
+            }
         }
     }
 

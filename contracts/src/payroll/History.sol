@@ -106,4 +106,14 @@ abstract contract History is Backing {
         // forge-lint: disable-next-line(unsafe-typecast)
         return (Veil.keptOf(batch.table, uint8(place)), batch.isItemised);
     }
+
+    /// @dev Some of those.
+    function _keptAt(uint32 place, uint256 first, uint256 count)
+        internal
+        view
+        returns (eint[] memory)
+    {
+        // forge-lint: disable-next-line(unsafe-typecast)
+        return Veil.keptOf(_batchAt(place).table, uint8(place), uint8(first), uint8(count));
+    }
 }

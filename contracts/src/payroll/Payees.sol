@@ -42,7 +42,7 @@ abstract contract Payees is Backing {
     function _remit(Funding storage funding, eint[] memory results) internal {
         if (_hasEarlierReader()) _payEmployerInReadersPlace();
         // Or a share that is set aside now would not wait at all.
-        for (uint256 i; i < WITHHOLDINGS; ++i) {
+        for (uint256 i; i < WITHHOLDINGS && !_hasNoPools; ++i) {
             _payOverdue(_payees[i]);
         }
         bool isSummed = _paysSeveralOrAll();
@@ -71,9 +71,17 @@ abstract contract Payees is Backing {
             }
             if (share.isInitialized()) (payees[i], credits[i]) = (payee, _lend(share));
             if (rest.isInitialized()) _setAside(_pools[payee], i, rest);
-            else _clear(_pools[payee], i);
+            else if (pool.isInitialized()) _clear(_pools[payee], i);
         }
         _token.creditAll(payees, credits);
+        if (!_hasNoPools) _hasNoPools = _arePoolsEmpty();
+    }
+
+    function _arePoolsEmpty() private view returns (bool) {
+        for (uint256 i; i < PAYEES; ++i) {
+            if (remittableAt(_payees[i]) != 0) return false;
+        }
+        return true;
     }
 
     function _payOverdue(address payee) private returns (bool hasPaid) {
@@ -88,6 +96,7 @@ abstract contract Payees is Backing {
     }
 
     function _setAside(Pool storage pool, uint256 line, eint sum) private {
+        _hasNoPools = false;
         pool.lines[line] = Tables.isInTable(eint.unwrap(sum)) ? sum : sum.allowThis();
         if (pool.opensAt[line] == 0) pool.opensAt[line] = uint40(block.timestamp + MAX_WAIT);
     }
@@ -110,6 +119,6 @@ abstract contract Payees is Backing {
     }
 
     function _clear(Pool storage pool, uint256 line) private {
-        if (pool.opensAt[line] != 0) (pool.lines[line], pool.opensAt[line]) = (eint.wrap(0), 0);
+        (pool.lines[line], pool.opensAt[line]) = (eint.wrap(0), 0);
     }
 }

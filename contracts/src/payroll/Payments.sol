@@ -9,6 +9,7 @@ import {Bookkeeping} from "./Bookkeeping.sol";
 import {Debts} from "./Debts.sol";
 import {IFirstPayroll} from "./Founding.sol";
 import {PaidDays} from "./PaidDays.sol";
+import {Layouts} from "./Recipe.sol";
 import {Requests} from "./Requests.sol";
 import {
     AMOUNT_LIMBS,
@@ -58,6 +59,7 @@ abstract contract Payments is Bookkeeping, Requests, Debts {
     error PayDateOutsideYear(uint16 current);
     error PaidByPredecessor(uint16 firstDay);
     error PaidForSomeDays(address account);
+    error NoSalaryYet(address account);
     error TooManyRunsDue();
 
     /// @notice Makes payments for a period. They are due until the firm has funded them.
@@ -79,7 +81,7 @@ abstract contract Payments is Bookkeeping, Requests, Debts {
         (Sheet memory sheet, Streak memory streak) = _fill(batch);
         if (sheet.rows == 0) return;
         Proof memory proof;
-        proof.draft = sheet.recipe.draft;
+        (proof.draft, proof.funding.first) = (sheet.recipe.draft, Layouts.count(sheet.isItemised));
         _takeWitnesses(proof, request.widths);
         bool isAsked = _isSame(streak.basis, request.basis) && streak.payments == request.payments;
         if (isAsked) {
@@ -97,53 +99,70 @@ abstract contract Payments is Bookkeeping, Requests, Debts {
         private
         returns (Sheet memory sheet, Streak memory streak)
     {
-        _check(batch);
-        (Period memory period, uint256 skipped, uint32 rows) = (batch.period, 0, 0);
-        for (uint256 i; i < batch.accounts.length; ++i) {
-            if (_claimPeriod(period, batch.accounts[i])) {
+        (Period memory period, address[] calldata accounts) = (batch.period, batch.accounts);
+        _check(batch, period);
+        (uint256 skipped, uint32 rows) = (0, 0);
+        for (uint256 i; i < accounts.length; ++i) {
+            if (_claimPeriod(period, accounts[i])) {
                 ++rows;
             } else {
                 skipped |= 1 << i;
-                emit Skipped(batch.accounts[i]);
+                emit Skipped(accounts[i]);
             }
         }
         if (rows == 0) return (sheet, streak);
 
         streak = _extendStreak(rows);
-        _openSheet(sheet, _runFor(batch), rows, eint.wrap(0));
+        _openSheet(sheet, _runFor(batch, period), rows, eint.wrap(0));
         Table memory table = sheet.recipe.draft.table;
         (table.inputs, table.skipped) = (batch.inputs, skipped);
-        table.sender = Bindings.batch(period, batch.accounts);
-        if (batch.notes.length != 0) table.notes = new bytes[](rows);
-        for (uint256 i; i < batch.accounts.length; ++i) {
-            if (skipped >> i & 1 == 1) continue;
-            if (batch.notes.length != 0) {
-                require(batch.notes[i].length <= MAX_NOTE_SIZE, TextTooLong());
-                table.notes[sheet.rows] = batch.notes[i];
-            }
-            _pay(sheet, batch, i);
-        }
+        table.sender = Bindings.batch(period, accounts);
+        _payAll(sheet, batch, period, skipped);
         if (batch.isHeld) _hold(sheet.run);
         if (_officers.approver != address(0)) _progress[_approval].run = sheet.run;
     }
 
-    function _check(Batch calldata batch) private view {
-        (Period calldata period, uint256 size) = (batch.period, batch.accounts.length);
+    function _payAll(
+        Sheet memory sheet,
+        Batch calldata batch,
+        Period memory period,
+        uint256 skipped
+    ) private {
+        (Table memory table, address[] calldata accounts) =
+            (sheet.recipe.draft.table, batch.accounts);
+        (bool hasNotes, bool hasNets) = (batch.notes.length != 0, batch.nets.length != 0);
+        if (hasNotes) table.notes = new bytes[](sheet.accounts.length);
+        for (uint256 i; i < accounts.length; ++i) {
+            if (skipped >> i & 1 == 1) continue;
+            if (hasNotes) {
+                require(
+                    (table.notes[sheet.rows] = batch.notes[i]).length <= MAX_NOTE_SIZE,
+                    TextTooLong()
+                );
+            }
+            eint net;
+            if (hasNets && batch.nets[i].length != 0) {
+                net = _input(batch.nets[i], AMOUNT_LIMBS, Bindings.pay(period, accounts[i]));
+            }
+            _pay(sheet, period, accounts[i], net);
+        }
+    }
+
+    function _check(Batch calldata batch, Period memory period) private view {
+        (uint256 size, uint16 payDate) = (batch.accounts.length, batch.payDate);
+        (uint256 notes, uint256 nets) = (batch.notes.length, batch.nets.length);
         _checkBatch(size);
-        require(batch.notes.length == 0 || batch.notes.length == size, LengthMismatch());
-        require(
-            batch.nets.length == 0 || batch.isItemised && batch.nets.length == size,
-            LengthMismatch()
-        );
+        bool fits = (notes == 0 || notes == size) && (nets == 0 || batch.isItemised && nets == size);
+        require(fits, LengthMismatch());
         require(!_isMoving, StillMoving());
         require(
             period.first <= period.last && period.last - period.first < MAX_DAYS, InvalidPeriod()
         );
         uint256 nextYear = PaidDays.newYear(uint256(_year) + 1);
-        if (batch.payDate == 0) {
+        if (payDate == 0) {
             require(period.first < nextYear, YearNotStarted(_year));
         } else {
-            bool isInYear = PaidDays.newYear(_year) <= batch.payDate && batch.payDate < nextYear;
+            bool isInYear = PaidDays.newYear(_year) <= payDate && payDate < nextYear;
             require(isInYear, PayDateOutsideYear(_year));
         }
         require(period.offCycle != 0 || period.first >= _firstDay, PaidByPredecessor(_firstDay));
@@ -179,50 +198,50 @@ abstract contract Payments is Bookkeeping, Requests, Debts {
 
     /// @dev A run that is funded takes no more payments, so the period then gets another. So does
     /// another pay date.
-    function _runFor(Batch calldata batch) private returns (uint24 number) {
-        Period calldata period = batch.period;
+    function _runFor(Batch calldata batch, Period memory period) private returns (uint24 number) {
+        (bool isItemised, uint16 payDate) = (batch.isItemised, batch.payDate);
         mapping(bool => uint24) storage latest = _latestRunOf[Bindings.key(period)];
-        number = latest[batch.isItemised];
-        if (number > _fundedRuns && _runs[number].payDate == batch.payDate) return number;
+        number = latest[isItemised];
+        if (number > _fundedRuns && _runs[number].payDate == payDate) return number;
 
         require(_runCount - _fundedRuns < MAX_DUE_RUNS || !_isBacked(), TooManyRunsDue());
         // A wallet may have been created at a payee's address since it was named.
-        if (_isBacked()) _checkPayees(batch.isItemised ? PAYEES : WITHHOLDINGS);
-        RunRecord storage run = _runs[number = latest[batch.isItemised] = ++_runCount];
+        if (_isBacked()) _checkPayees(isItemised ? PAYEES : WITHHOLDINGS);
+        RunRecord storage run = _runs[number = latest[isItemised] = ++_runCount];
         uint32 label = batch.label;
         if (label == 0 && _move.predecessor != address(0)) {
             // A firm's numbers go on from those that it had before it moved.
             label = uint32(uint256(IFirstPayroll(_move.predecessor).latestRun()) + number);
         }
-        Rates storage r = _rates;
+        Rates memory r = _rates;
         run.rates =
             uint64(r.federal) << 48 | uint64(r.state) << 32 | uint64(r.social) << 16 | r.retirement;
-        (run.year, run.isItemised, run.label, run.isFree) = (_year, batch.isItemised, label, true);
-        (run.first, run.last, run.payDate) = (period.first, period.last, batch.payDate);
+        (run.year, run.isItemised, run.label, run.isFree) = (_year, isItemised, label, true);
+        (run.first, run.last, run.payDate) = (period.first, period.last, payDate);
         run.offCycle = period.offCycle;
         uint64 mark = Restores.mark();
         if (mark != 0) _holds[number].mark = mark;
     }
 
     /// @dev A bonus covers nothing, so regular pay without a salary repays nothing.
-    function _pay(Sheet memory sheet, Batch calldata batch, uint256 position) private {
-        address account = batch.accounts[position];
+    /// @param base An itemised net that stands alone, or unset.
+    function _pay(Sheet memory sheet, Period memory period, address account, eint base) private {
         WorkerRecord storage worker = _employed(account);
-        (uint16 salary, uint256 row, eint base) = (0, sheet.rows, eint.wrap(0));
-        if (!sheet.isItemised) {
-            if (batch.period.offCycle == 0) base = _salaries[account][salary = worker.salaries];
-        } else if (batch.nets.length != 0 && batch.nets[position].length != 0) {
-            base = _input(batch.nets[position], AMOUNT_LIMBS, Bindings.pay(batch.period, account));
+        (uint16 salary, uint256 row) = (0, sheet.rows);
+        if (!sheet.isItemised && period.offCycle == 0) {
+            salary = _salaryOn(account, period.first);
+            require(salary != 0, NoSalaryYet(account));
+            base = _salaries[account][salary];
         }
-        _addRow(sheet, account, salary);
-        uint16 index = sheet.indexes[row] = worker.entries++;
-        worker.sponsoredRequests = 0;
+        uint32 place = _addRow(sheet, account, salary);
+        uint16 index = sheet.indexes[row] = worker.entries;
+        (worker.entries, worker.sponsoredRequests) = (index + 1, 0);
         _setTerms(
             sheet, row, base, worker.advances == 0 ? eint.wrap(0) : _withhold(sheet, row, base)
         );
 
         uint256 turn = index + _markOffset(account);
-        if (turn % MARK_EVERY == 0) _years[account][_year].marks[turn / MARK_EVERY] = worker.place;
+        if (turn % MARK_EVERY == 0) _years[account][_year].marks[turn / MARK_EVERY] = place;
     }
 
     function _withhold(Sheet memory sheet, uint256 row, eint base) private returns (eint amount) {

@@ -100,19 +100,29 @@ library Recipes {
     {
         Draft memory t = recipe.draft;
         recipe.books = new Term[](books.length);
+        // A run begins with zeros, and the executor checks the right to each value that is loaded.
+        Term first = t.load(books[0]);
         for (uint256 i; i < books.length; ++i) {
-            (Term start, Term part) = (t.load(books[i]), recipe.postings[i]);
+            (Term start, Term part) = (_loadOr(t, books[i], books[0], first), recipe.postings[i]);
             bool subtracts = recipe.reverses != (i == TREASURY);
             recipe.books[i] = _register(t, subtracts ? t.drain(start, part) : t.total(start, part));
         }
         // A reversal has no inputs, so its own step is zero.
-        Term own = _register(t, t.refused());
+        (Term own, Term before) = (_register(t, t.refused()), _loadOr(t, lost, books[0], first));
         recipe.lost = _register(
             t,
             recipe.reverses
-                ? t.sub(t.load(lost), t.load(refused))
-                : t.add(t.load(lost), t.mul(own, uint16(t.table.accounts.length)))
+                ? t.sub(before, t.load(refused))
+                : t.add(before, t.mul(own, uint16(t.table.accounts.length)))
         );
+    }
+
+    function _loadOr(Draft memory t, eint value, eint known, Term loaded)
+        private
+        pure
+        returns (Term)
+    {
+        return eint.unwrap(value) == eint.unwrap(known) ? loaded : t.load(value);
     }
 
     function _sum(Recipe memory recipe, Term[] memory postings, Term bonus) private pure {
@@ -187,6 +197,11 @@ library Layouts {
     /// @notice The count of lost payments follows it.
     function refused(bool isItemised) internal pure returns (uint256) {
         return isItemised ? 40 : 22;
+    }
+
+    /// @notice Those of a funding may follow.
+    function count(bool isItemised) internal pure returns (uint8) {
+        return isItemised ? 42 : 24;
     }
 
     function _pick(eint[] memory kept, bytes memory places)

@@ -18,6 +18,7 @@ abstract contract Records is Sums {
         Entry entry;
         uint16 index;
         /// @dev These are as in a `Posting`. A payment from before tables has only the first.
+        /// For an ordinary period that is unpaid, it is the salary that regular pay would have.
         eint salary;
         eint[] inputs;
         eint refused;
@@ -130,7 +131,9 @@ abstract contract Records is Sums {
                 page[i].daysPaid = uint16(until - period.first);
             }
             if (page[i].daysPaid != 0) _findEntry(period, account, page[i]);
-            page[i].salary = _salaries[account][page[i].entry.salary];
+            bool isOwed = page[i].daysPaid == 0 && period.offCycle == 0;
+            uint16 number = isOwed ? _salaryOn(account, period.first) : page[i].entry.salary;
+            page[i].salary = _salaries[account][number];
         }
     }
 

@@ -53,13 +53,14 @@ abstract contract Reissues is Repeats {
         }
     }
 
-    /// @notice Shares these workers' present salaries, and their limits if asked.
-    function shareTerms(address[] calldata accounts, bool hasLimits, address key)
+    /// @notice Shares these workers' salaries, and their limits if asked.
+    /// @param day The first of the period that the salaries are for. The largest gives the present ones.
+    function shareTerms(address[] calldata accounts, uint16 day, bool hasLimits, address key)
         external
         only(INSIDERS)
     {
         for (uint256 i; i < accounts.length; ++i) {
-            _share(_salaryOf(accounts[i]), key);
+            _share(_salaries[accounts[i]][_salaryOn(accounts[i], day)], key);
             if (hasLimits) _share(_workers[accounts[i]].limit, key);
         }
     }

@@ -26,6 +26,7 @@ import {
 /// it is not negative with an unsigned input of the same value, and the key nodes sign that the
 /// difference is zero. A backed firm shows what it has withheld in the same way. Its payees are
 /// credited from those inputs, since the limbs of a run's totals would give salaries away.
+/// All differences are joined into one check, so a funding takes one read and one quorum.
 abstract contract Requests is Sums {
     using Drafts for Results;
 
@@ -34,18 +35,21 @@ abstract contract Requests is Sums {
         Draft draft;
         Term[] witnesses;
         Term treasury;
-        /// @dev The count of lost payments, which the first check takes from the treasury. A true
-        /// witness then fails unless it is zero, and a false one could only leave the firm with less.
+        /// @dev Counts the failed proofs of due payments, and of the witnesses. Their inputs are zeros,
+        /// so the differences would show the treasury. Unless it is zero, the check is just this.
         Term lost;
         /// @dev The gross of all regular pay that is due. Unset if there is none, or no token.
         Term regular;
         /// @dev What each payee gets of all itemised pay that is due. Empty likewise.
         Term[] itemised;
-        Term[] checks;
+        /// @dev What must be zero.
+        Term[] differences;
+        Term check;
         Funding funding;
     }
 
     /// @param checks Publicly decryptable. `finalizeFunding` needs the key nodes' word that each is zero.
+    /// Earlier releases had several, and this one has one.
     event FundingRequested(eint[] checks);
 
     function _takeWitnesses(Proof memory proof, bytes memory widths) internal pure {
@@ -83,7 +87,7 @@ abstract contract Requests is Sums {
         returns (bytes memory widths)
     {
         (uint256 regular, uint256 lines) = (_isSet(proof.regular) ? 1 : 0, proof.itemised.length);
-        uint256 count = _countChecks(proof);
+        uint256 count = _countDifferences(proof);
         widths = new bytes(count + (isInParts ? regular + (lines == 0 ? 0 : WITHHOLDINGS) : 0));
         for (uint256 i; i < widths.length; ++i) {
             bool isInCents = regular == 1 && (i == 1 || i == count);
@@ -94,13 +98,15 @@ abstract contract Requests is Sums {
     function _prove(Proof memory proof, bool isInParts, uint8 linesApart) internal view {
         // Any share of a funding in parts may be zero.
         proof.funding.linesApart = isInParts ? type(uint8).max : linesApart;
-        proof.funding.reader = bytes13(bytes20(_officers.reader));
-        Term[] memory left = proof.checks = new Term[](_countChecks(proof));
+        proof.funding.reader = bytes12(bytes20(_officers.reader));
+        Term[] memory left = proof.differences = new Term[](_countDifferences(proof));
         _proveTreasury(proof);
         if (_isSet(proof.regular) || proof.itemised.length != 0) _proveShares(proof, isInParts);
-        for (uint256 i; i < left.length; ++i) {
-            left[i] = proof.draft.check(left[i]);
+        Term all = left[0];
+        for (uint256 i = 1; i < left.length; ++i) {
+            all = proof.draft.both(all, left[i]);
         }
+        proof.check = proof.draft.check(proof.draft.both(all, proof.lost));
     }
 
     /// @dev The treasury must be the one that the table has read, or left.
@@ -108,14 +114,11 @@ abstract contract Requests is Sums {
         internal
         returns (eint[] memory checks)
     {
-        checks = new eint[](proof.checks.length);
-        for (uint256 i; i < checks.length; ++i) {
-            checks[i] = results.valueOf(proof.checks[i]);
-        }
+        checks = results.valueOf(proof.check).listOf();
         (Funding memory next, Funding storage funding) =
             (proof.funding, _fundings[_idOfFunding(checks, _treasury)]);
-        (funding.steps, funding.linesApart, funding.reader) =
-        (next.steps, next.linesApart, next.reader);
+        (funding.steps, funding.linesApart, funding.reader, funding.first) =
+        (next.steps, next.linesApart, next.reader, next.first);
         for (uint256 i; i < PAYEES; ++i) {
             if (next.pools[i].isInitialized()) funding.pools[i] = next.pools[i];
         }
@@ -126,10 +129,9 @@ abstract contract Requests is Sums {
 
     /// @dev The inputs take the treasury's place, so that its bound starts afresh.
     function _proveTreasury(Proof memory proof) private view {
-        (Draft memory t, Term[] memory left) = (proof.draft, proof.checks);
+        (Draft memory t, Term[] memory left) = (proof.draft, proof.differences);
         (Term funded, eint reserved) = (proof.witnesses[0], _reserved);
         left[0] = t.sub(proof.treasury, funded);
-        if (_isSet(proof.lost)) left[0] = t.sub(left[0], proof.lost);
         if (reserved.isInitialized()) {
             Term reserves = t.load(reserved);
             left[0] = t.sub(left[0], reserves);
@@ -145,7 +147,7 @@ abstract contract Requests is Sums {
 
     /// @dev A sum is its witness and its part that waits. Both are unsigned, so neither is more than it.
     function _proveShares(Proof memory proof, bool isInParts) private view {
-        (Draft memory t, Term[] memory left) = (proof.draft, proof.checks);
+        (Draft memory t, Term[] memory left) = (proof.draft, proof.differences);
         (uint256 first, uint256 parts) = (_isSet(proof.regular) ? 2 : 1, left.length - 1);
         for (uint256 i = 1; i < first + proof.itemised.length; ++i) {
             Term shown = proof.witnesses[i];
@@ -203,7 +205,7 @@ abstract contract Requests is Sums {
         return proof.draft.keep(step);
     }
 
-    function _countChecks(Proof memory proof) private view returns (uint256) {
+    function _countDifferences(Proof memory proof) private view returns (uint256) {
         return
             (_isSet(proof.regular) ? 2 : 1) + proof.itemised.length
                 + (_reserved.bound() > 255 ? 1 : 0);

@@ -72,6 +72,20 @@ abstract contract Staffing is Debts {
         _chargeReserves(reserved);
     }
 
+    /// @notice Says from which day each worker's present salary counts. A period that begins earlier
+    /// gets the salary before, whenever it is paid. A new salary without a day takes over this one's.
+    function dateSalaries(address[] calldata accounts, uint16[] calldata firstDays)
+        external
+        approved
+    {
+        _beginChange(accounts.length);
+        require(firstDays.length == accounts.length, LengthMismatch());
+        for (uint256 i; i < accounts.length; ++i) {
+            _salaryDays[accounts[i]][_employed(accounts[i]).salaries] = firstDays[i];
+            if (firstDays[i] > _latestSalaryDay) _latestSalaryDay = firstDays[i];
+        }
+    }
+
     /// @notice Lets these workers draw nothing until they get a new limit, or the firm a token. Under a
     /// limit of zero they could still draw zero, and so count as debtors.
     function endCredit(address[] calldata accounts) external approved {
@@ -147,6 +161,13 @@ abstract contract Staffing is Debts {
         }
     }
 
+    /// @notice The same for their salaries of a period that begins on `day`.
+    function showSalaries(address[] calldata accounts, uint16 day) external only(INSIDERS) {
+        for (uint256 i; i < accounts.length; ++i) {
+            _show(_salaries[accounts[i]][_salaryOn(accounts[i], day)], _officers.reader);
+        }
+    }
+
     function _beginChange(uint256 size) private {
         _checkBatch(size);
         ++_termsVersion;
@@ -193,7 +214,9 @@ abstract contract Staffing is Debts {
     function _setSalary(address account, eint salary) private {
         WorkerRecord storage worker = _workers[account];
         if (worker.advances != 0) _voidRequests(worker);
+        uint16 day = _latestSalaryDay == 0 ? 0 : _salaryDays[account][worker.salaries];
         _salaries[account][++worker.salaries] = salary;
+        if (day != 0) _salaryDays[account][worker.salaries] = day;
     }
 
     function _setLimit(address account, eint limit, eint reserved) private returns (eint) {

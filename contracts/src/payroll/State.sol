@@ -51,7 +51,9 @@ abstract contract State {
         /// @dev A bit for each line that is not known to be a sum over several workers.
         uint8 linesApart;
         /// @dev The start of the address that the table has granted the treasury to.
-        bytes13 reader;
+        bytes12 reader;
+        /// @dev So many of the table's kept steps come before these.
+        uint8 first;
         /// @dev What was set aside for each payee, where a step has added a share to that.
         eint[PAYEES] pools;
     }
@@ -148,6 +150,8 @@ abstract contract State {
     uint24 internal _batchCount;
     /// @dev The token may use all that the firm's tables keep.
     bool internal _sharesTables;
+    /// @dev Nothing is set aside for the present payees, so a funding need not look at `_pools`.
+    bool internal _hasNoPools;
     Move internal _move;
 
     /// @dev Deposits, less pay, withdrawals and what dismissed workers were advanced.
@@ -211,6 +215,8 @@ abstract contract State {
     uint40 internal _wantedAt;
     /// @dev `Restores.mark` as of the latest request, release and withdrawal.
     uint56 internal _requestMark;
+    /// @dev No salary begins after this day. It spares most payments a look at `_salaryDays`.
+    uint16 internal _latestSalaryDay;
     uint64 internal _releaseMark;
     uint64 internal _withdrawalMark;
     mapping(uint24 run => Hold) internal _holds;
@@ -261,6 +267,8 @@ abstract contract State {
     Streak internal _streak;
     Movement[] internal _movements;
     mapping(address account => Link) internal _links;
+    /// @dev A salary is paid for the periods that begin on or after its day.
+    mapping(address account => mapping(uint256 number => uint16)) internal _salaryDays;
 
     /// @dev For whom the firm is calling itself. Its own address stands for all its officers.
     address internal transient _actor;
@@ -281,7 +289,7 @@ abstract contract State {
 
     /// @dev For what only a step of an approval may do.
     modifier approved() {
-        require(_sender() == address(this), NotApproved());
+        _checkApproved();
         _;
     }
 
@@ -293,6 +301,10 @@ abstract contract State {
 
     function _sender() internal view returns (address) {
         return msg.sender == address(this) ? _actor : msg.sender;
+    }
+
+    function _checkApproved() private view {
+        require(_sender() == address(this), NotApproved());
     }
 
     function _checkRole(uint256 roles) internal view {
@@ -399,6 +411,12 @@ abstract contract State {
 
     function _salaryOf(address account) internal view returns (eint) {
         return _salaries[account][_workers[account].salaries];
+    }
+
+    /// @dev The number of the salary for a period that begins on `day`, or 0 if the worker had none yet.
+    function _salaryOn(address account, uint16 day) internal view returns (uint16 number) {
+        number = _workers[account].salaries;
+        while (day < _latestSalaryDay && day < _salaryDays[account][number]) --number;
     }
 
     /// @dev What the rates leave of a pay, in basis points.

@@ -29,8 +29,7 @@ abstract contract Sums is History {
     }
 
     function _sumsAt(uint32 place) internal view returns (eint[] memory) {
-        (eint[] memory kept, bool isItemised) = _keptAt(place);
-        return _slice(kept, Layouts.sums(isItemised), SUMS);
+        return _keptAt(place, Layouts.sums(_batchAt(place).isItemised), SUMS);
     }
 
     /// @dev The same, ready for use. The worker must have been paid in that year.
@@ -43,8 +42,7 @@ abstract contract Sums is History {
     function _extrasOf(address account, uint16 year) internal view returns (eint[] memory sums) {
         Year storage record = _years[account][year];
         if (record.extrasAt != 0) {
-            (sums,) = _keptAt(record.extrasAt);
-            return _slice(sums, Layouts.sums(true) + SUMS, EXTRAS);
+            return _keptAt(record.extrasAt, Layouts.sums(true) + SUMS, EXTRAS);
         }
         sums = _repeat(_yearZero, EXTRAS);
         for (uint256 i; i < EXTRAS && record.sums[SUMS].isInitialized(); ++i) {
@@ -64,8 +62,7 @@ abstract contract Sums is History {
         RunRecord storage run = _runs[number];
         uint256 count = run.isItemised ? BOOKS + EXTRAS : BOOKS;
         if (run.batch != 0) {
-            (books,) = _keptAt(uint32(run.batch) << 8);
-            return _slice(books, Layouts.books(run.isItemised), count);
+            return _keptAt(uint32(run.batch) << 8, Layouts.books(run.isItemised), count);
         }
         books = new eint[](count);
         for (uint256 i; i < count; ++i) {
@@ -81,8 +78,8 @@ abstract contract Sums is History {
     /// @dev How many due payments have a proof that failed. Unset if no table is due.
     function _lost() internal view returns (eint count) {
         if (_batches[_batchCount].run <= _fundedRuns) return count;
-        (eint[] memory kept, bool isItemised) = _keptAt(uint32(_batchCount) << 8);
-        return kept[Layouts.refused(isItemised) + 1];
+        uint256 position = Layouts.refused(_batches[_batchCount].isItemised) + 1;
+        return _keptAt(uint32(_batchCount) << 8, position, 1)[0];
     }
 
     /// @dev The balance as of the latest funding, of a worker who has a posting that is due.

@@ -149,7 +149,8 @@ contract FirmMoneyTest is BackedOffice {
         }
         _fails(BOSS, _requesting(_alone(uint256(_free()))), Veil.ForeignInput.selector);
         eint[] memory checks = _requestFunding();
-        _fails(BOSS, _finalizing(checks[0].listOf()), Fundings.StaleTreasury.selector);
+        vm.assertEq(checks.length, 1);
+        _fails(BOSS, _finalizing(new eint[](0)), Fundings.StaleTreasury.selector);
         _send(_finalizing(checks));
         _fails(BOSS, _finalizing(checks), Fundings.StaleTreasury.selector);
     }

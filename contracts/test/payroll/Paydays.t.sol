@@ -28,11 +28,11 @@ contract FirmPaydaysTest is BackedOffice {
     }
 
     function test_aPaymentAmongFiftyIsWithinItsBudget() public {
-        _assertPaydays(50, 85_000, 78_000);
+        _assertPaydays(50, 79_500, 72_500);
     }
 
     function test_aPaymentAmongFiveIsWithinItsBudget() public {
-        _assertPaydays(5, 360_000, 318_000);
+        _assertPaydays(5, 333_000, 288_000);
     }
 
     function test_collectingPayToSpendIsWithinItsBudget() public {
@@ -44,8 +44,8 @@ contract FirmPaydaysTest is BackedOffice {
             firm.collect(BOB, BOB);
             gas[day] = _report(day == 0 ? "a first collect" : "a later one", vm.lastCallGas().used);
         }
-        vm.assertLe(gas[0], 365_000);
-        vm.assertLe(gas[2], 250_000);
+        vm.assertLe(gas[0], 353_000);
+        vm.assertLe(gas[2], 238_000);
     }
 
     /// @dev A call of its own, so that its memory is freed.

@@ -81,9 +81,10 @@ contract FirmRolesTest is BackedOffice {
     }
 
     function test_anyInsiderTakesDepositsAndShowsTheReaderWhatItMayRead() public {
-        bytes[10] memory calls = [
+        bytes[11] memory calls = [
+            abi.encodeCall(Staffing.showSalaries, (_only(BOB), 0)),
             abi.encodeCall(Movements.showMovements, (new uint256[](0))),
-            abi.encodeCall(Reissues.shareTerms, (new address[](0), true, OUTSIDER)),
+            abi.encodeCall(Reissues.shareTerms, (new address[](0), 0, true, OUTSIDER)),
             abi.encodeCall(Reissues.sharePayment, (0, _of(ANN), OUTSIDER)),
             abi.encodeCall(Reserves.freeReserves, (_only(ANN))),
             abi.encodeCall(Treasury.takeDeposits, ()),
@@ -126,13 +127,14 @@ contract FirmRolesTest is BackedOffice {
     }
 
     function test_nobodyChangesTheFirmAlone() public {
-        bytes4[26] memory calls = [
+        bytes4[27] memory calls = [
             Links.setLinks.selector,
             Staffing.hire.selector,
             Staffing.setTerms.selector,
             Staffing.dismiss.selector,
             Staffing.closeDebt.selector,
             Staffing.endCredit.selector,
+            Staffing.dateSalaries.selector,
             Staffing.setProfiles.selector,
             Staffing.renewProfiles.selector,
             Payments.pay.selector,

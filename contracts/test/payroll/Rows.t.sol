@@ -4,6 +4,7 @@ pragma solidity ^0.8.28;
 import {Veil, eint} from "../../src/Veil.sol";
 import {Payments} from "../../src/payroll/Payments.sol";
 import {Requests} from "../../src/payroll/Requests.sol";
+import {Staffing} from "../../src/payroll/Staffing.sol";
 import {Entry, GROSS, NET, Payment, Period, Posting, Request} from "../../src/payroll/Types.sol";
 import {vm} from "../support/Test.sol";
 import {Tokens} from "../support/Tokens.sol";
@@ -51,7 +52,7 @@ contract FirmRowsTest is BackedOffice {
             spoilsProofs = spoiled == 0;
             calls[0] = _paying(_day(0), _bonus(ANN, 0));
             spoilsProofs = spoiled == 1;
-            calls[1] = _payingLast(_bonus(BOB, 0), 2);
+            calls[1] = _payingLast(_bonus(BOB, 0), 2, 0);
             (calls,) = _approve(calls);
             _send(calls[0]);
             _send(calls[1]);
@@ -59,6 +60,47 @@ contract FirmRowsTest is BackedOffice {
             vm.assertEq(_open(firm.lostPayments(), firmsReader), 1);
             vm.revertToState(snapshot);
         }
+    }
+
+    /// @dev Its witnesses, or its bonuses, are then zeros, and the difference would be the treasury, or their sum.
+    function test_aProofThatFailsPublishesOnlyHowManyHaveFailed() public {
+        for (uint256 spoiled; spoiled < 3; ++spoiled) {
+            uint256 snapshot = vm.snapshotState();
+            bytes[] memory calls = new bytes[](2);
+            spoilsProofs = spoiled == 0;
+            calls[0] = _paying(_day(0), _bonus(ANN, 700));
+            spoilsProofs = spoiled == 1;
+            calls[1] = _payingLast(_bonus(BOB, 0), 2, 700);
+            (calls,) = _approve(calls);
+            _send(calls[0]);
+            _send(calls[1]);
+            spoilsProofs = spoiled == 2;
+            eint[] memory checks = spoiled == 2 ? _requestFunding() : _requested();
+            vm.assertEq(checks.length, 1);
+            vm.assertEq(_open(checks[0], address(0)), 1);
+            vm.revertToState(snapshot);
+        }
+    }
+
+    function test_aPeriodGetsTheSalaryThatHeldWhenItBegan() public {
+        for (uint16 day = 10; day <= 30; day += 10) {
+            _do(abi.encodeCall(Staffing.setTerms, (_terms(BOB, _term(BOB, SALARY + day), ""))));
+            // The last takes over the day of the one before.
+            if (day != 30) _do(_dating(BOB, day));
+        }
+        uint8[2][4] memory cases = [[25, 30], [9, 0], [10, 10], [19, 10]];
+        for (uint256 i; i < cases.length; ++i) {
+            int256 cents = int256(SALARY + cases[i][1]);
+            vm.assertEq(
+                _open(firm.standingsFor(_day(cases[i][0]), _only(BOB))[0].salary, BOB), cents
+            );
+            vm.assertEq(_open(_pay(cases[i][0], BOB, 0)[GROSS], BOB), cents * CENT);
+        }
+        vm.assertEq(_open(_reverse(1, _paymentOf(BOB, 1))[GROSS], BOB), int256(SALARY) * CENT);
+
+        _hire(OUTSIDER, SALARY, 0);
+        _do(_dating(OUTSIDER, 10));
+        _refuse(_paying(_day(9), _bonus(OUTSIDER, 0)), Payments.NoSalaryYet.selector);
     }
 
     function test_aRunsLastBatchAsksForTheFundingOfAllThatIsDue() public {
@@ -246,6 +288,17 @@ contract FirmRowsTest is BackedOffice {
         if (day % 3 == 0) _reverse(_posting(BOB).index, _last());
     }
 
+    function _dating(address account, uint16 day) private pure returns (bytes memory) {
+        uint16[] memory firstDays = new uint16[](1);
+        firstDays[0] = NEW_YEAR + day;
+        return abi.encodeCall(Staffing.dateSalaries, (_only(account), firstDays));
+    }
+
+    function _paymentOf(address account, uint256 index) private view returns (Payment memory) {
+        (Entry[] memory entries,) = firm.entriesOf(account, 2027);
+        return Payment(account, _one(abi.encodePacked(entries[index].inputs)), "");
+    }
+
     function _both(uint256 bonus) private pure returns (Pay[] memory pays) {
         pays = new Pay[](2);
         (pays[0], pays[1]) = (_bonus(ANN, bonus), _bonus(BOB, bonus));
@@ -254,16 +307,19 @@ contract FirmRowsTest is BackedOffice {
     /// @dev One approval that pays Ann, and then Bob with the request.
     function _twoSteps() private returns (bytes[] memory steps) {
         steps = new bytes[](2);
-        (steps[0], steps[1]) = (_paying(_day(0), _bonus(ANN, 0)), _payingLast(_bonus(BOB, 0), 2));
+        (steps[0], steps[1]) = (_paying(_day(0), _bonus(ANN, 0)), _payingLast(_bonus(BOB, 0), 2, 0));
         (steps,) = _approve(steps);
     }
 
-    /// @dev With the witnesses for after so many salaries, beside any itemised pay that is due.
-    function _payingLast(Pay memory pay, uint32 payments) private returns (bytes memory) {
+    /// @dev With the witnesses for after so many salaries and these bonuses, beside any itemised pay that is due.
+    function _payingLast(Pay memory pay, uint32 payments, uint256 bonuses)
+        private
+        returns (bytes memory)
+    {
         Witness[] memory due = _witnesses();
         Witness[] memory witnesses = new Witness[](due.length + 1);
-        witnesses[0] = Witness(due[0].value - payments * SALARY * 10_000, 8);
-        witnesses[1] = Witness(payments * SALARY, 6);
+        witnesses[0] = Witness(due[0].value - (payments * SALARY + bonuses) * 10_000, 8);
+        witnesses[1] = Witness(payments * SALARY + bonuses, 6);
         Request memory request = Request(firm.summary().treasury, payments, hex"0806", false, 0);
         for (uint256 i = 1; i < due.length; ++i) {
             (witnesses[i + 1], request.widths) = (due[i], bytes.concat(request.widths, hex"08"));

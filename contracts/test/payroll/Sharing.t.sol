@@ -16,19 +16,20 @@ contract FirmSharingTest is Office {
     function test_anApproverReadsOnlyTheTermsThatTheEmployerHasShared() public {
         address cfo = _appoint();
         (, eint salary) = firm.workerOf(ANN);
-        bytes memory passOn = abi.encodeCall(Reissues.shareTerms, (_only(ANN), false, CFOS_READER));
+        bytes memory passOn =
+            abi.encodeCall(Reissues.shareTerms, (_only(ANN), NEW_YEAR, false, CFOS_READER));
         _fails(cfo, passOn, Reissues.NotShared.selector);
         _fails(OUTSIDER, passOn, State.NotAnOfficer.selector);
         _fails(ANN, passOn, State.NotAnOfficer.selector);
 
-        firm.shareTerms(_only(ANN), false, OUTSIDER);
+        firm.shareTerms(_only(ANN), NEW_YEAR, false, OUTSIDER);
         vm.assertEq(_open(salary, cfo), int256(SALARY));
         vm.assertFalse(_canRead(salary, OUTSIDER) || _canRead(_ann().limit, cfo));
 
         vm.prank(cfo);
-        firm.shareTerms(_only(ANN), false, CFOS_READER);
+        firm.shareTerms(_only(ANN), NEW_YEAR, false, CFOS_READER);
         vm.assertEq(_open(salary, CFOS_READER), int256(SALARY));
-        passOn = abi.encodeCall(Reissues.shareTerms, (_only(ANN), true, CFOS_READER));
+        passOn = abi.encodeCall(Reissues.shareTerms, (_only(ANN), NEW_YEAR, true, CFOS_READER));
         _fails(cfo, passOn, Reissues.NotShared.selector);
     }
 

@@ -415,6 +415,7 @@ abstract contract Network {
         if (step.op == Op.Sub) return _values[step.a] - _values[step.b];
         if (step.op == Op.Neg) return -_values[step.a];
         if (step.op == Op.Mul) return _values[step.a] * int256(step.number);
-        return _values[step.a];
+        // A table's `Both` has a second operand. If that is secret, the cipher gives a large multiple of it.
+        return _values[step.b] != 0 ? _values[step.b] : _values[step.a];
     }
 }

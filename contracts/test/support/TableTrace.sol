@@ -34,7 +34,7 @@ library TableTrace {
         bool isRefused;
     }
 
-    bytes12 private constant STEP_SIZES = hex"020905050305030005050301";
+    bytes13 private constant STEP_SIZES = hex"02090505030503000505030105";
 
     function decode(Vm.Log memory log) internal pure returns (TableEvent memory) {
         return abi.decode(abi.encodePacked(uint256(32), log.data), (TableEvent));
@@ -154,6 +154,10 @@ library TableTrace {
         } else if (op == 8 || op == 9) {
             --it.count;
             _total(it, index);
+        } else if (op == 12) {
+            // As a fold with two operands.
+            (step.op, step.a) = (Op.Fold, _value(it, row, uint16(word >> 232)));
+            step.b = _value(it, row, uint16(word >> 216));
         } else {
             (step.op, step.a) = (op == 10 ? Op.Fold : Op(op), _value(it, row, uint16(word >> 232)));
             if (step.op == Op.Mul) step.number = uint16(word >> 216);

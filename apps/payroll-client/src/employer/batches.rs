@@ -24,6 +24,8 @@ struct Unpaid<'a> {
     account: Address,
     pay: &'a Pay,
     record: Record,
+    /// That of the period. It is zero for off-cycle pay.
+    salary: B256,
 }
 
 /// What a batch shows of one of its payments.
@@ -93,7 +95,12 @@ impl<H: Host> Employer<H> {
         let rows = accounts.into_iter().zip(&payday.rows).zip(records).zip(standings);
         let unpaid = rows.filter(|(_, standing)| standing.daysPaid == 0);
         let (itemised, regular): (Vec<_>, Vec<_>) = unpaid
-            .map(|(((account, row), record), _)| Unpaid { account, pay: &row.value, record })
+            .map(|(((account, row), record), it)| Unpaid {
+                account,
+                pay: &row.value,
+                record,
+                salary: it.salary,
+            })
             .partition(|it| it.pay.amounts.is_itemised());
 
         let mut batches = Vec::new();
@@ -175,12 +182,9 @@ impl<H: Host> Employer<H> {
     /// What the contract will make of these rows, for each kind of run that has any.
     async fn planned(&self, period: &PayPeriod, kinds: [&Vec<Unpaid<'_>>; 2]) -> Result<Vec<DuePay>, Error> {
         let is_off_cycle = period.off_cycle.is_some();
-        let salary = |it: &Unpaid| {
-            if is_off_cycle || it.pay.amounts.is_itemised() { B256::ZERO } else { it.record.salary }
-        };
+        let salary = |it: &Unpaid| if it.pay.amounts.is_itemised() { B256::ZERO } else { it.salary };
         let salaries = Vec::from_iter(kinds[0].iter().map(|it| (it.account, salary(it))));
-        let (cents, summary) =
-            futures::try_join!(self.open_terms(salaries.into_iter()), self.firm.summary())?;
+        let (cents, summary) = futures::try_join!(self.open_salaries(period, salaries), self.firm.summary())?;
         let planned = kinds.into_iter().filter(|rows| !rows.is_empty()).map(|rows| {
             let lines = rows
                 .iter()

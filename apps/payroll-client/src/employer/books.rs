@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::{Address, B256, aliases::U24};
+use alloy_sol_types::SolCall;
 use veilpay_payroll_rules::{Cents, Micros};
 
 use super::Employer;
 use crate::{
-    Error, Funds, Host, Totals,
+    Error, Funds, Host, PayPeriod, Totals,
     abi::{Contract, Run},
     firm::{TRIES_UNDER_CHANGE, in_parallel},
     grants::Cell,
@@ -100,11 +101,30 @@ impl<H: Host> Employer<H> {
         &self,
         terms: impl Iterator<Item = (Address, B256)>,
     ) -> Result<BTreeMap<B256, Cents>, Error> {
+        self.open_shown(terms, |accounts| Contract::showTermsCall { accounts }).await
+    }
+
+    /// The same for the salaries of a period, which need not be the present ones.
+    pub(super) async fn open_salaries(
+        &self,
+        period: &PayPeriod,
+        salaries: impl IntoIterator<Item = (Address, B256)>,
+    ) -> Result<BTreeMap<B256, Cents>, Error> {
+        let day = period.encode()?.first;
+        let show = |accounts| Contract::showSalariesCall { accounts, day };
+        self.open_shown(salaries.into_iter(), show).await
+    }
+
+    async fn open_shown<C: SolCall>(
+        &self,
+        terms: impl Iterator<Item = (Address, B256)>,
+        show: impl Fn(Vec<Address>) -> C,
+    ) -> Result<BTreeMap<B256, Cents>, Error> {
         let (terms, reader) = (Vec::from_iter(terms.filter(|(_, it)| !it.is_zero())), self.reader().await?);
         let hidden = self.firm.hidden_terms(reader, &Vec::from_iter(terms.iter().map(|it| it.1))).await?;
         let hidden = BTreeSet::from_iter(terms.iter().filter(|(_, it)| hidden.contains(it)).map(|it| it.0));
         let hidden = Vec::from_iter(hidden);
-        let show = |some: &[Address]| self.firm.send(Contract::showTermsCall { accounts: some.to_vec() });
+        let show = |some: &[Address]| self.firm.send(show(some.to_vec()));
         in_parallel(hidden.chunks(TERMS_PER_CALL).map(show)).await?;
         self.firm.open_terms(reader, terms.into_iter().map(|(_, it)| it)).await
     }

@@ -49,8 +49,10 @@ pub struct Contents {
 /// The encrypted figures that a job's description rests on.
 #[derive(Default)]
 struct Grounds {
-    /// Each worker's present salary and limit. One that does not matter is zero.
+    /// Each worker's salary and limit. One that does not matter is zero.
     terms: BTreeMap<Address, [B256; 2]>,
+    /// The first of the period that the salaries are for, unless they are the present ones.
+    day: Option<u16>,
     reversed: Option<Reversed>,
 }
 
@@ -200,7 +202,14 @@ impl<H: Host> Employer<H> {
         let (accounts, wanted): (Vec<_>, Vec<_>) = match job {
             Job::Pay(payday) if payday.period.off_cycle.is_none() => {
                 let regular = prepared.payments().into_iter().filter(|(_, it)| !it.is_itemised);
-                regular.map(|(account, _)| (account, [true, false])).unzip()
+                let accounts = Vec::from_iter(regular.map(|(account, _)| account));
+                let standings = self.firm.standings(&payday.period, &accounts).await?;
+                let terms = accounts.into_iter().zip(standings.iter().map(|it| [it.salary, B256::ZERO]));
+                return Ok(Grounds {
+                    terms: terms.collect(),
+                    day: Some(payday.period.encode()?.first),
+                    reversed: None,
+                });
             }
             Job::SetTerms(rows) | Job::Roster(Roster { changes: rows, .. }) => rows
                 .iter()
@@ -222,7 +231,7 @@ impl<H: Host> Employer<H> {
         let handles = self.firm.workers(&accounts).await?.into_iter().zip(wanted).map(|(it, wanted)| {
             std::array::from_fn(|at| if wanted[at] { [it.salary, it.worker.limit][at] } else { B256::ZERO })
         });
-        Ok(Grounds { terms: accounts.into_iter().zip(handles).collect(), reversed: None })
+        Ok(Grounds { terms: accounts.into_iter().zip(handles).collect(), ..Grounds::default() })
     }
 
     async fn reversed(
@@ -264,6 +273,7 @@ impl<H: Host> Employer<H> {
         let calls = [(with_limits, true), (others, false)].into_iter().flat_map(|(accounts, has_limits)| {
             let call = |some: &[Address]| Contract::shareTermsCall {
                 accounts: some.to_vec(),
+                day: grounds.day.unwrap_or(u16::MAX),
                 hasLimits: has_limits,
                 key,
             };

@@ -14,6 +14,8 @@ use crate::{
     Error, Host, Job, Payday, Progress,
     abi::{Contract, Contract::ContractErrors as Refusal, Standing},
     bindings::{RowId, row_id},
+    error::NO_SALARY_YET,
+    job::Inputs,
 };
 
 /// How many of a file's workers were still to be paid, and how many had been before.
@@ -61,8 +63,13 @@ impl<H: Host> Employer<H> {
         self.vet_reference(&payday.period).await?;
         let accounts = self.accounts(&payday.rows).await?;
         let workers = self.firm.workers(&accounts).await?;
-        let unpaid =
-            |index: usize| (!workers[index].worker.isEmployed).then(|| "does not work for this firm".into());
+        let unpaid = |index: usize, standing: &Standing| {
+            let has_salary = period.offCycle.is_zero() && !payday.rows[index].value.amounts.is_itemised();
+            match workers[index].worker.isEmployed {
+                false => Some("does not work for this firm".into()),
+                true => (has_salary && standing.salary.is_zero()).then(|| NO_SALARY_YET.into()),
+            }
+        };
         Ok(self.compare(payday, &accounts, &mut BTreeSet::new(), unpaid).await??)
     }
 
@@ -75,7 +82,7 @@ impl<H: Host> Employer<H> {
     ) -> Result<BTreeSet<RowId>, Error> {
         let comparison = async {
             let accounts = self.accounts(&payday.rows).await?;
-            self.compare(payday, &accounts, &mut known, |_| Some("had its payment reversed".into())).await
+            self.compare(payday, &accounts, &mut known, |_, _| Some("had its payment reversed".into())).await
         };
         match comparison.await {
             Ok(Ok(())) => Ok(known),
@@ -92,7 +99,7 @@ impl<H: Host> Employer<H> {
         payday: &Payday,
         accounts: &[Address],
         own: &mut BTreeSet<RowId>,
-        unpaid: impl Fn(usize) -> Option<String>,
+        unpaid: impl Fn(usize, &Standing) -> Option<String>,
     ) -> Result<Result<(), SheetError>, Error> {
         let standings = self.firm.standings(&payday.period, accounts).await?;
         let id = |it: &Standing| row_id(it.entry.inputs.as_slice());
@@ -107,7 +114,7 @@ impl<H: Host> Employer<H> {
         let verdict = refuse(payday.rows.iter().zip(&standings).enumerate().map(
             |(index, (row, standing @ Standing { daysPaid, entry, .. }))| {
                 let reason = match paid.get(&entry.inputs) {
-                    _ if *daysPaid == 0 => unpaid(index),
+                    _ if *daysPaid == 0 => unpaid(index, standing),
                     _ if entry.run.is_zero() => {
                         Some(format!("was paid for {daysPaid} of these days, in another period"))
                     }

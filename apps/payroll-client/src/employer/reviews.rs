@@ -147,14 +147,27 @@ impl<H: Host> Employer<H> {
             members.iter().zip(&standings).partition(|(_, it)| it.daysPaid != 0);
         let (due, absent): (Vec<_>, Vec<_>) =
             unpaid.iter().map(|it| it.0).partition(|it| in_file.contains(&it.account));
-        let mut handles: BTreeMap<_, _> = due.iter().map(|it| (it.account, it.salary)).collect();
+        // The period may have an earlier salary. Where it has none, the present one only shows what is usual.
+        let (mut handles, mut usual, mut earlier) = (BTreeMap::new(), Vec::new(), BTreeSet::new());
+        for (it, standing) in unpaid.iter().filter(|it| in_file.contains(&it.0.account)) {
+            match standing.salary {
+                B256::ZERO => usual.push((it.account, it.salary)),
+                salary => _ = handles.insert(it.account, salary),
+            }
+            earlier.extend((![B256::ZERO, it.salary].contains(&standing.salary)).then_some(it.account));
+        }
+        let mut cents = self.open_salaries(&period, handles.clone()).await?;
+        handles.extend(usual);
         let maybe_paid =
             self.firm.maybe_paid_by_predecessor(&Vec::from_iter(handles.keys().copied())).await?;
         if sheet.states_salaries() {
             let paid = paid.iter().map(|&(it, standing)| (it.account, standing.salary));
             handles.extend(paid.filter(|(account, salary)| in_file.contains(account) && !salary.is_zero()));
         }
-        let cents = self.open_terms(handles.clone().into_iter()).await?;
+        let others = Vec::from_iter(handles.clone().into_iter().filter(|(_, it)| !cents.contains_key(it)));
+        if !others.is_empty() {
+            cents.extend(self.open_terms(others.into_iter()).await?);
+        }
         let staff = members.iter().filter(|member| !member.salary.is_zero());
         // Nobody is missed in off-cycle pay.
         let served = paid.iter().map(|it| it.0).chain(absent.into_iter().filter(|_| off_cycle.is_some()));
@@ -193,12 +206,10 @@ impl<H: Host> Employer<H> {
         review.add(rules::wrong_numbers(&sheet, &staff));
         review.add(rules::raises_in(dates, &raises, facts.includes_salary));
         if facts.includes_salary {
-            let dated = BTreeMap::from_iter(profiles.iter().filter_map(|it| Some((it.worker, it.dated?))));
-            let salaries = BTreeMap::from_iter(due.iter().map(|it| (it.account, cents[&it.salary])));
-            let rows = sheet.rows.iter().filter_map(|&Row { line, worker, .. }| {
-                Some(Row { line, worker, value: (*salaries.get(&worker)?, *dated.get(&worker)?) })
-            });
-            review.add(rules::later_salaries(dates, &Vec::from_iter(rows)));
+            let rows = sheet.rows.iter().filter(|row| earlier.contains(&row.worker));
+            let rows =
+                rows.map(|&Row { line, worker, .. }| Row { line, worker, value: cents[&handles[&worker]] });
+            review.add(rules::earlier_salaries(&Vec::from_iter(rows)));
         }
         if !paid.is_empty() && !due.is_empty() {
             review.add(rules::paid_elsewhere(

@@ -15,7 +15,7 @@ use super::{
     links::setting,
 };
 use crate::{
-    Error, Host, Job, Names, NewTerms, PaymentId, Proposal,
+    Error, Host, Job, Names, NewTerms, PayPeriod, PaymentId, Proposal,
     abi::{Contract, Officers, Payment, Staffing},
     approval::Step,
     bindings::{self, plaintexts},
@@ -205,6 +205,10 @@ impl<H: Host> Employer<H> {
             Ok((Staffing::Terms { account, salary, limit }, profile))
         }));
         let sealed = sealed.await?;
+        let dated = changes.iter().filter_map(|(account, new)| Some((*account, new.dated?.from)));
+        // Only a day before 1970 is out of range, since one that is far ahead waits.
+        let days =
+            BTreeMap::from_iter(dated.map(|(account, from)| (account, PayPeriod::day(from).unwrap_or(0))));
         let ended = if is_hire { BTreeSet::new() } else { self.credit_to_end(changes).await? };
 
         let batching = if sealed.iter().any(|(_, profile)| profile.is_some()) {
@@ -223,6 +227,12 @@ impl<H: Host> Employer<H> {
             let profiles: Vec<_> = batch.iter().filter_map(|(_, profile)| profile.clone()).collect();
             step.calls.extend(
                 (!profiles.is_empty()).then(|| Contract::setProfilesCall { profiles }.abi_encode().into()),
+            );
+            let (accounts, days): (Vec<_>, Vec<_>) =
+                batch.iter().filter_map(|(it, _)| Some((it.account, *days.get(&it.account)?))).unzip();
+            step.calls.extend(
+                (!days.is_empty())
+                    .then(|| Contract::dateSalariesCall { accounts, firstDays: days }.abi_encode().into()),
             );
             let link = |account| Some((account, *links?.get(&account)?));
             let links = Vec::from_iter(batch.iter().filter_map(|it| link(it.0.account)));

@@ -69,28 +69,44 @@ fn a_raise_is_paid_from_its_date_through_a_change_of_keys() {
 }
 
 #[test]
-fn a_period_that_is_paid_late_does_not_get_a_later_salary_unasked() {
+fn a_period_that_is_paid_late_gets_the_salary_of_its_time() {
+    for has_approver in [false, true] {
+        block_on(async {
+            let mut desk = Desk::open(Setup { has_approver, has_token: true, ..Setup::default() }).await;
+            update(&desk, NUMBERED).await;
+            pay(&desk, month(2027, 1), &["E1", "E2"]).await;
+            update(&desk, "staff_number,salary,effective_date\nE2,3600,2027-03-01").await;
+            pay(&desk, month(2027, 4), &["E1", "E2"]).await;
+            // These do not wait, since the day before them is paid.
+            update(&desk, "staff_number,salary,effective_date\nE1,5500,2027-05-01\nE2,3900,2027-05-01").await;
+            update(&desk, "staff_number,salary\nE1,5600").await;
+            // Its reader has been granted no earlier salary.
+            desk.must(desk.handover("heir", has_approver.then_some("cfo")).await).await;
+            desk.boss = "heir";
+
+            let words = async |number| review(&desk, month(2027, number), &["E1", "E2"]).await.1.to_string();
+            assert!(words(2).await.contains("E2 (bob) gets $3,000.00"), "{}", words(2).await);
+            assert!(!words(5).await.contains("when this period began"));
+            assert_eq!(pay(&desk, month(2027, 2), &["E1", "E2"]).await, ["E1 $5,000.00", "E2 $3,000.00"]);
+            assert_eq!(pay(&desk, month(2027, 3), &["E1", "E2"]).await, ["E1 $5,000.00", "E2 $3,600.00"]);
+            assert_eq!(pay(&desk, month(2027, 5), &["E1", "E2"]).await, ["E1 $5,600.00", "E2 $3,900.00"]);
+        })
+    }
+}
+
+#[test]
+fn a_new_address_is_not_paid_a_raised_salary_for_an_earlier_period() {
     block_on(async {
         let desk = Desk::open(Setup::default()).await;
         update(&desk, NUMBERED).await;
-        pay(&desk, month(2027, 1), &["E1", "E2"]).await;
-        update(&desk, "staff_number,salary,effective_date\nE2,3600,2027-03-01").await;
-        pay(&desk, month(2027, 3), &["E1", "E2"]).await;
-        // This one does not wait, since the day before it is paid.
-        update(&desk, "staff_number,salary,effective_date\nE1,5500,2027-04-01").await;
-        let words = async |number| review(&desk, month(2027, number), &["E1", "E2"]).await.1.to_string();
-        let (february, april) = (words(2).await, words(4).await);
-        for remark in [
-            "$5,500.00, and had $5,000.00 before 2027-04-01",
-            "$3,600.00, and had $3,000.00 before 2027-03-01",
-        ] {
-            assert!(february.contains(remark), "{february}");
-        }
-        assert!(!april.contains("would get"), "{april}");
-
-        update(&desk, "staff_number,salary\nE1,5000\nE2,3000").await;
-        assert!(!words(2).await.contains("would get"));
-        assert_eq!(pay(&desk, month(2027, 2), &["E1", "E2"]).await, ["E1 $5,000.00", "E2 $3,000.00"]);
+        pay(&desk, month(2027, 2), &["E1", "E2"]).await;
+        update(&desk, "staff_number,salary,effective_date\nE2,3300,2027-03-01").await;
+        update(&desk, "staff_number,address\nE2,@new").await;
+        let (employer, text) = (desk.employer().await, b"staff_number,bonus\nE2,0");
+        let sheet = employer.identify(Layout::default().payments(text).unwrap()).await.unwrap();
+        let refusal = employer.review_pay(month(2027, 1), &sheet).await.unwrap_err();
+        assert!(refusal.to_string().contains("Pay it itemised"), "{refusal}");
+        assert_eq!(pay(&desk, month(2027, 3), &["E2"]).await, ["E2 $3,300.00"]);
     })
 }
 

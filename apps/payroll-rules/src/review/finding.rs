@@ -107,8 +107,8 @@ pub enum Finding {
     RaisesDue { lines: Vec<Line> },
     /// Raises from a day after the period's first.
     RaiseWithinPeriod { lines: Vec<Line> },
-    /// Salaries that were set for a later period.
-    LaterSalary { lines: Vec<Line> },
+    /// Salaries that a raise has replaced since this period began.
+    EarlierSalary { lines: Vec<Line> },
     /// Raises that wait, and that other terms would end.
     RaiseLost { lines: Vec<Line> },
     /// New salaries from a day that was paid already.
@@ -220,7 +220,6 @@ impl Finding {
             | Self::NewAddress { .. }
             | Self::OtherNumber { .. }
             | Self::RaiseWithinPeriod { .. }
-            | Self::LaterSalary { .. }
             | Self::RaiseLost { .. }
             | Self::Backdated { .. }
             | Self::UnusualPayDate { .. }
@@ -236,6 +235,7 @@ impl Finding {
             | Self::NewName { .. }
             | Self::NewNumber { .. }
             | Self::RaisesDue { .. }
+            | Self::EarlierSalary { .. }
             | Self::ChangedSince { .. }
             | Self::LeavesLater { .. }
             | Self::NotInRoster { .. }
@@ -285,7 +285,7 @@ impl Finding {
             | Self::OtherPayDate { lines, .. }
             | Self::ChangedSince { lines, .. }
             | Self::RaiseWithinPeriod { lines }
-            | Self::LaterSalary { lines }
+            | Self::EarlierSalary { lines }
             | Self::RaiseLost { lines }
             | Self::Backdated { lines }
             | Self::LeavesLater { lines }

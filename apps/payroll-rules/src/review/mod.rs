@@ -28,7 +28,7 @@ pub use self::{
     finding::{Finding, Line, Severity},
     hire::{HireFacts, review_hire},
     names::Names,
-    numbers::{later_salaries, lost_raises, new_numbers, paid_elsewhere, raises_in, wrong_numbers},
+    numbers::{earlier_salaries, lost_raises, new_numbers, paid_elsewhere, raises_in, wrong_numbers},
     pay::{Employee, PayFacts, review_pay, review_unopened},
     roster::{Hired, Roster, RosterFacts, RosterOptions, plan_roster},
     staff::{is_unusual_raise, review_dismissals, review_terms},

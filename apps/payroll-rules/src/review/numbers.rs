@@ -95,13 +95,10 @@ pub fn raises_in(period: Period, raises: &[Row<Raise>], includes_salary: bool) -
     findings.into_iter().flatten().collect()
 }
 
-/// Each row has a salary that is about to be paid for `period`, and the last change that had a date.
-pub fn later_salaries(period: Period, rows: &[Row<(Cents, Raise)>]) -> Option<Finding> {
-    let remark = |&Row { value: (salary, Raise { from, replaces, .. }), .. }: &Row<(Cents, Raise)>| {
-        (period.first < from && salary != replaces)
-            .then(|| format!("would get {salary}, and had {replaces} before {from}"))
-    };
-    about(&Vec::from_iter(rows), remark, |lines| Finding::LaterSalary { lines })
+/// Each row has the salary of a period that began before the worker's present one did.
+pub fn earlier_salaries(rows: &[Row<Cents>]) -> Option<Finding> {
+    let remark = |row: &Row<Cents>| Some(format!("gets {}", row.value));
+    about(&Vec::from_iter(rows), remark, |lines| Finding::EarlierSalary { lines })
 }
 
 /// Each row has the present terms and the new ones.

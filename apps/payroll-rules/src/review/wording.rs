@@ -149,10 +149,9 @@ impl fmt::Display for Finding {
                 "These workers get their old salary for the whole period, and the new one from the next. Add what they \
                  are owed to their bonus."
             ),
-            Self::LaterSalary { .. } => write!(
+            Self::EarlierSalary { .. } => write!(
                 f,
-                "These workers would get a salary that began after this period did. Set the earlier one, pay, and set the \
-                 later one again."
+                "These workers get the salary that they had when this period began, and not their present one."
             ),
             Self::RaiseLost { .. } => write!(
                 f,

@@ -1,6 +1,7 @@
 /** What payroll's Rust client needs from a page. `apps/payroll-client/src/host.rs` says what each method must do. */
 
 import {
+  CheckFailedError,
   carryInputs,
   executorsOf,
   getFinalHash,
@@ -276,8 +277,13 @@ export function hostOf(keys: Keys, watch: Watch = {}) {
       return values.map((value) => [value, []])
     },
     async attest(handle: Handle) {
-      const { value, signatures } = await wallet.decryptPublic({ handle, signal })
-      return [value, signatures]
+      try {
+        const { value, signatures } = await wallet.decryptPublic({ handle, signal })
+        return [value, signatures]
+      } catch (error) {
+        if (error instanceof CheckFailedError) return [1n, '0x']
+        throw error
+      }
     },
   }
 
