@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use veilpay_transport::http;
-use veilpay_transport::window::{Order, Window};
+use veilpay_transport::window::Window;
 
 /// Each takes 1,024 calls. Further ones wait inside the HTTP library.
 const MAX_CONNECTIONS: usize = 256;
@@ -19,18 +19,11 @@ const MAX_CONNECTIONS: usize = 256;
 const PACKED_CALLS: usize = 128;
 
 /// There are about as many connections as each has calls: one for a person, and 100 for 10,000 calls.
+#[derive(Default)]
 pub(crate) struct Connections {
     connector: http::Connector,
     open: Mutex<Vec<Open>>,
-    /// For first calls, and for copies.
-    windows: [Window; 2],
-}
-
-impl Default for Connections {
-    fn default() -> Self {
-        let windows = [Order::OldestFirst, Order::NewestFirst].map(Window::new);
-        Self { connector: http::Connector::default(), open: Mutex::default(), windows }
-    }
+    pub window: Window,
 }
 
 struct Open {
@@ -46,10 +39,6 @@ pub(crate) struct Connection {
 }
 
 impl Connections {
-    pub fn window(&self, is_copy: bool) -> &Window {
-        &self.windows[usize::from(is_copy)]
-    }
-
     pub fn least_busy(self: &Arc<Self>) -> Connection {
         self.first_with_fewer_than(0)
     }

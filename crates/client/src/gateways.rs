@@ -189,9 +189,7 @@ impl Route {
         let begin = async move {
             let Gateway { connections, url, .. } = &*gateway;
             let (_place, connection) = match can_wait {
-                true => {
-                    (Some(connections.window(is_copy).enter().await), connections.for_call_that_can_wait())
-                }
+                true => (Some(connections.window.enter(is_copy).await), connections.for_call_that_can_wait()),
                 false => (None, connections.least_busy()),
             };
             let url = format!("{url}{DECRYPT_PATH}");

@@ -31,7 +31,7 @@ use veilpay_protocol::{
     permit::{Permit, Ticket},
     wire,
 };
-use veilpay_transport::window::{Order, Place, Window};
+use veilpay_transport::window::{Place, Window};
 
 use crate::{
     Args,
@@ -75,20 +75,19 @@ impl Kind {
 struct Machine {
     for_payments: Vec<Arc<Client>>,
     for_flood: Vec<Arc<Client>>,
-    /// For the flood's first calls, and for its copies.
-    windows: [Window; 2],
+    window: Window,
 }
 
 impl Machine {
     fn new(address: u32) -> Result<Self> {
         let some = |count| (0..count).map(|_| connection(address).map(Arc::new)).collect::<Result<_>>();
-        let windows = [Order::OldestFirst, Order::NewestFirst].map(Window::new);
-        Ok(Self { for_payments: some(PAYMENTS_CONNECTIONS)?, for_flood: some(FLOODS_CONNECTIONS)?, windows })
+        let window = Window::default();
+        Ok(Self { for_payments: some(PAYMENTS_CONNECTIONS)?, for_flood: some(FLOODS_CONNECTIONS)?, window })
     }
 
     async fn connection_for(&self, kind: Kind, hedge: u8) -> (Arc<Client>, Option<Place>) {
         let (clients, packed, place) = match kind.is_of_the_flood() {
-            true => (&self.for_flood, PACKED_CALLS, Some(self.windows[usize::from(hedge > 0)].enter().await)),
+            true => (&self.for_flood, PACKED_CALLS, Some(self.window.enter(hedge > 0).await)),
             false => (&self.for_payments, 0, None),
         };
         let client = clients.iter().min_by_key(|it| Arc::strong_count(it).max(packed));
@@ -235,13 +234,14 @@ impl Readers {
             Kind::RecentValue => &list[rand::thread_rng().gen_range(1..STUCK.into())..][..1],
             Kind::StuckValue => &list[STUCK.into()..],
         };
-        let ((id, body), mut pause) = (self.sign(payment, handles, hedge), RETRY_PAUSE);
+        let (mut signed, mut pause) = (None, RETRY_PAUSE);
         loop {
             let (client, place) = match machine {
                 Some(machine) => machine.connection_for(kind, hedge).await,
                 None => (connection(rand::random())?.into(), None),
             };
-            let Some(asked) = self.call(&client, place, body.clone(), id, handles).await? else {
+            let (id, body) = signed.get_or_insert_with(|| self.sign(payment, handles, hedge)).clone();
+            let Some(asked) = self.call(&client, place, body, id, handles).await? else {
                 return Ok(());
             };
             sleep(pause.max(asked).mul_f64(1.0 + rand::random::<f64>() / 2.0)).await;

@@ -393,6 +393,7 @@ impl RequestPool {
             let entry = self.entries.get_mut(&serial).expect("a queued entry is open");
             self.copies[lane].on_turn(entry);
             entry.phase = Phase::Asked;
+            entry.shares.reserve_exact(self.threshold);
             self.place(serial, round, now_ms);
             reads += 1;
         }

@@ -214,6 +214,7 @@ impl Finder {
             return false;
         }
         last.filter(|_| first != last).inspect(|&second| _ = search.votes.remove(second));
+        search.votes.reserve_exact(quorum.saturating_sub(search.votes.len()));
         search.votes.push(votes.keep(at));
         if search.class == Class::Awaited && search.accepted.is_none() {
             let voters = search.voters_of(digest);
