@@ -222,7 +222,7 @@ async fn submit(gateway: Arc<Gateway>, sender: Sender, batch: Batch, mut head: w
         let contracts = &gateway.ctx.network.contracts;
         let newest = gateway.rpc.newest(contracts, Tag::Head).await?;
         let gas = if newest == contracts.first() { batch.gas } else { batch.gas_with_two_executors() };
-        anyhow::Ok(sender.send(Tx::call(newest.decryption, &call).gas(gas)).await?)
+        anyhow::Ok(sender.send(Tx::call(newest.decryption, &call).gas(gas).pipelined()).await?)
     };
     let pending = match sending.await {
         Ok(pending) => pending,
