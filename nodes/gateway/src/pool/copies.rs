@@ -52,9 +52,10 @@ impl Copies {
         }
     }
 
-    pub(super) fn on_served(&mut self, entry: &Entry, now_ms: u64) {
+    /// A reader's hang-up is a round trip behind its answer, and readers are taken to be as far away as key nodes.
+    pub(super) fn on_served(&mut self, entry: &Entry, round_trip_ms: u64, now_ms: u64) {
         if entry.released_ms.is_none() {
-            let took_ms = (now_ms - entry.since_ms).min(MAX_HEAD_START_MS) as f64;
+            let took_ms = (now_ms - entry.since_ms + round_trip_ms).min(MAX_HEAD_START_MS) as f64;
             self.first_calls_take_ms += (took_ms - self.first_calls_take_ms) / MEAN_OVER;
         }
     }

@@ -315,7 +315,9 @@ impl RequestPool {
         self.stats.served(now_ms - entry.opened_ms, now_ms);
         self.backlogs[route.lane()].departures.on_served();
         self.screener.on_served(entry);
-        self.copies[route.lane()].on_served(entry, now_ms);
+        let round_trips =
+            entry.shares.iter().map(|it| self.dispatcher.nodes[usize::from(it.key_node)].round_trip_ms);
+        self.copies[route.lane()].on_served(entry, round_trips.max().unwrap_or(0), now_ms);
         self.admission.on_served(route, serial);
         self.dispatcher.forget(route.lane(), serial);
         if route.class == Class::Awaited {
