@@ -290,6 +290,7 @@ tests:
       - { series: 'veilpay_operator_running_jobs{instance="o"}', values: 0x40 }
       - { series: 'veilpay_operator_backfilling{instance="o"}', values: 1x40 }
       - { series: 'veilpay_operator_recorded_through{instance="o"}', values: 90x40 }
+      - { series: 'veilpay_operator_bucket_trouble{instance="o"}', values: 1x40 }
       - { series: 'veilpay_gateway_rate_limited_total{instance="g"}', values: 0+1x40 }
     promql_expr_test:
       - expr: *firing
@@ -298,6 +299,7 @@ tests:
           - { labels: '{alertname="OperatorBacklog"}', value: 1 }
           - { labels: '{alertname="OperatorStalled"}', value: 1 }
           - { labels: '{alertname="OperatorBackfillStalled"}', value: 1 }
+          - { labels: '{alertname="OperatorBucket"}', value: 1 }
           - { labels: '{alertname="GatewayRefusing"}', value: 1 }
           - { labels: '{alertname="CheckpointsLagging"}', value: 1 }
 

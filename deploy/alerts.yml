@@ -163,9 +163,16 @@ groups:
         expr: >-
           min_over_time(veilpay_operator_backfilling[30m]) == 1
           and changes(veilpay_operator_recorded_through[30m]) == 0
+          unless changes(veilpay_operator_adopted_total[30m]) > 0
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} votes, but gets no further with the past. Check that its ledger endpoint serves old blocks."
+      - alert: OperatorBucket
+        expr: veilpay_operator_bucket_trouble == 1
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The bucket of {{ $labels.instance }} is away, slow or damaged, and its disk may fill. `veilpay status` says which."
       - alert: GatewayRefusing
         # Anyone can fill the room for best effort, so this alone is no reason to wake someone.
         expr: increase(veilpay_gateway_rate_limited_total[5m]) > 0

@@ -343,4 +343,4 @@ And `everyClass` counts a read as open while it only waits to be verified, thoug
 - **The audit sees replies, not all traffic.** It samples votes, and times a share when it arrives. One that left some tens of milliseconds early would pass. It does not see shares that a gateway got and kept.
 - **Secrecy is tested by one search,** of disks and logs. Memory, traffic and timing were not examined.
 - **Liars follow a few fixed scripts.** Operators, key nodes and gateways never collude with each other. No fault strikes during key generation, and no clock is wrong.
-- **Damaged disks** were tried by this audit only on the ledger's log, and the Rust client not at all. An operator's files have [a campaign of their own](../docs/catching-up.md#a-damaged-disk).
+- **Damaged disks** were tried by this audit only on the ledger's log, and the Rust client not at all. An operator's files have [a campaign of their own](../docs/store.md#damage).

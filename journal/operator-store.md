@@ -1,6 +1,6 @@
 # The store: loose values and packs
 
-2027-01-08. [The docs](../docs/operators.md#the-store) describe the result.
+2027-01-08. [The docs](../docs/store.md) describe the result.
 
 ## The problem
 

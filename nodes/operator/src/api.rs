@@ -4,19 +4,27 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{Json, Router, routing::get};
 use bytes::Bytes;
-use tokio::sync::oneshot;
+use tokio::{
+    sync::oneshot,
+    time::{Instant, timeout_at},
+};
 use veilpay_node::{Account, Paid, Refusal, RouterExt, TimeShare};
 use veilpay_protocol::{
-    Handle, Seat, SignedVotes,
+    Digest, Handle, Seat, SignedVotes,
     checkpoint::{Endorsement, InclusionProof, ProvedValue},
     wire::{
         AskCiphertexts, AskEndorsements, AskHandle, AskManifest, AskOperands, AskProofs, AskSettled,
-        AskValues, AskVotes, Call, MAX_ASK, MAX_OPERANDS,
+        AskValues, AskVotes, Call, HandleReport, HandleState, MAX_ASK, MAX_OPERANDS,
     },
 };
 use veilpay_scheduler::{Archive, Stage};
 
-use crate::{Operator, Status, catch_up, command::Command, streams};
+use crate::{
+    Operator, Status, catch_up,
+    command::Command,
+    store::{Reader, Record},
+    streams,
+};
 
 /// Some seconds of direct reads, for each of which several gateways may want a vote.
 pub const KEPT_DIGESTS: usize = 1 << 16;
@@ -58,10 +66,11 @@ pub fn router(operator: Arc<Operator>, slots: usize) -> Router {
         .merge(api.reading(
             &checkpoints,
             |ask: &AskProofs| ask.0.len(),
-            move |operator, AskProofs(handles)| {
-                check_knows(operator, &handles)?;
+            move |operator, reader, AskProofs(handles)| {
+                check_knows(operator, reader, handles)?;
                 let is_whole = operator.store.is_whole();
-                let proofs = Vec::from_iter(prove(operator, &handles)?.into_iter().map(|it| Some(it?.0)));
+                let proofs =
+                    Vec::from_iter(prove(operator, reader, handles)?.into_iter().map(|it| Some(it?.0)));
                 if is_whole || proofs.iter().all(Option::is_some) { Ok(proofs) } else { Err(backfilling()) }
             },
         ))
@@ -69,13 +78,13 @@ pub fn router(operator: Arc<Operator>, slots: usize) -> Router {
         .merge(api.reading(
             &checkpoints,
             |_| 1,
-            |operator, AskManifest { batch, page }| {
-                operator.store.packs().manifest_page(batch, page).map_err(Refusal::unavailable)
+            |_, reader, &AskManifest { batch, page }| {
+                reader.manifest_page(batch, page).map_err(Refusal::unavailable)
             },
         ))
         .merge(api.reading(&operands, |ask: &AskOperands| ask.0.len(), proved_operands))
         .merge(api.reading(&values, |ask: &AskValues| ask.0.len(), proved_values))
-        .merge(api.reading(&checkpoints, |_| 1, |operator, AskSettled| Ok(catch_up::settled(operator))))
+        .merge(api.reading(&checkpoints, |_| 1, |operator, _, AskSettled| Ok(catch_up::settled(operator))))
         .answer_metered(&commands, move |account, call| for_handles.clone().locate(account, call))
         .route("/v1/status", get(async move || Json(current_status(&api.operator))))
 }
@@ -91,11 +100,11 @@ impl Api {
     }
 
     /// Routes a call that `read` answers from the store.
-    fn reading<C: Call>(
+    fn reading<C: Call + Sync>(
         &self,
         share: &TimeShare,
         size: fn(&C) -> usize,
-        read: impl Fn(&Operator, C) -> Result<C::Reply, Refusal> + Send + Sync + 'static,
+        read: impl Fn(&Operator, &Reader, &C) -> Result<C::Reply, Refusal> + Send + Sync + 'static,
     ) -> Router {
         let (api, read) = (self.clone(), Arc::new(read));
         Router::new().answer_metered(share, move |account: Account, call: C| {
@@ -103,9 +112,34 @@ impl Api {
             async move {
                 api.check_ready()?;
                 check_size(size(&call), MAX_ASK)?;
-                account.reply(move || read(&api.operator, call)).await
+                api.reply(account, move |operator, reader| read(operator, reader, &call)).await
             }
         })
+    }
+
+    /// What is in the bucket is waited for between turns, so it holds up no other call.
+    async fn reply<C: Call>(
+        &self,
+        account: Account,
+        read: impl Fn(&Operator, &Reader) -> Result<C::Reply, Refusal> + Send + Sync + 'static,
+    ) -> Result<Paid<C>, Refusal> {
+        let (reader, read, mut deadline) = (self.operator.store.reader(), Arc::new(read), None);
+        loop {
+            let (operator, its_reader, read) = (self.operator.clone(), reader.clone(), read.clone());
+            let reply = account.reply(move || {
+                let reply = read(&operator, &its_reader);
+                if its_reader.take_lack() {
+                    Err(Refusal::unavailable("its bucket has not given that"))
+                } else {
+                    reply
+                }
+            });
+            let reply = reply.await;
+            let deadline = *deadline.get_or_insert_with(|| Instant::now() + reader.patience());
+            if timeout_at(deadline, reader.wait()).await != Ok(true) {
+                return reply;
+            }
+        }
     }
 
     async fn locate(
@@ -114,12 +148,21 @@ impl Api {
         AskHandle(handle): AskHandle,
     ) -> Result<Paid<AskHandle>, Refusal> {
         self.check_ready()?;
-        let locate = move || {
-            let (reply, state) = oneshot::channel();
-            self.command(Command::Locate(handle, reply))?;
-            state.blocking_recv().map_err(|_| Refusal::unavailable("stopping"))?.ok_or_else(backfilling)
+        let api = self.clone();
+        let locate = move |operator: &Operator, reader: &Reader| {
+            let (reply, report) = oneshot::channel();
+            api.command(Command::Locate(handle, reply))?;
+            let report = report.blocking_recv().map_err(|_| Refusal::unavailable("stopping"))?;
+            // The coordinator does not look into the bucket.
+            let Some((batch, first)) = reader.first_if_moved(handle).map_err(Refusal::unavailable)? else {
+                return report.ok_or_else(backfilling);
+            };
+            let Record { rejected, ciphertext, .. } = first;
+            let state =
+                HandleState::Computed { block: batch.block(), digest: Digest::of(&ciphertext), rejected };
+            Ok(HandleReport { state, finalized: operator.status.lock().finalized })
         };
-        account.reply(locate).await
+        self.reply(account, locate).await
     }
 
     fn command(&self, command: Command) -> Result<(), Refusal> {
@@ -136,68 +179,75 @@ fn backfilling() -> Refusal {
 }
 
 /// A reply that leaves a handle out says that it is not computed, which only an operator with all the past can know.
-fn check_knows(operator: &Operator, handles: &[Handle]) -> Result<(), Refusal> {
+fn check_knows(operator: &Operator, reader: &Reader, handles: &[Handle]) -> Result<(), Refusal> {
     if operator.status.lock().stage == Stage::Complete {
         return Ok(());
     }
-    let has = |&handle| {
-        operator.store.value(handle).map_err(Refusal::unavailable)?.map(drop).ok_or_else(backfilling)
-    };
-    handles.iter().try_for_each(has)
+    let values = reader.values(handles).map_err(Refusal::unavailable)?;
+    if values.iter().all(Option::is_some) { Ok(()) } else { Err(backfilling()) }
 }
 
 fn current_status(operator: &Operator) -> Status {
     let status = operator.status.lock().clone();
     let stalled_by = operator.ctx.stalled_by().map(Into::into);
-    Status { ready: operator.ctx.is_ready(), stalled_by, ..status.with_own_usage() }
+    Status {
+        ready: operator.ctx.is_ready(),
+        stalled_by,
+        ..status.with_own_usage().with_window(operator.store.window())
+    }
 }
 
-fn votes(operator: &Operator, AskVotes(handles): AskVotes) -> Result<SignedVotes, Refusal> {
-    check_knows(operator, &handles)?;
-    let votes = streams::votes(operator, &handles).map_err(Refusal::unavailable)?;
+fn votes(operator: &Operator, reader: &Reader, AskVotes(handles): &AskVotes) -> Result<SignedVotes, Refusal> {
+    check_knows(operator, reader, handles)?;
+    let read = |handle| Ok(reader.values(&[handle])?.pop().flatten());
+    let votes = streams::votes(operator, handles, read).map_err(Refusal::unavailable)?;
     Ok(SignedVotes::sign(&operator.ctx.network, &operator.ctx.identity, votes))
 }
 
 fn ciphertexts(
     operator: &Operator,
-    AskCiphertexts(handles): AskCiphertexts,
+    reader: &Reader,
+    AskCiphertexts(handles): &AskCiphertexts,
 ) -> Result<Vec<Option<Bytes>>, Refusal> {
-    check_knows(operator, &handles)?;
-    operator.store.values(&handles).map_err(Refusal::unavailable)
+    check_knows(operator, reader, handles)?;
+    reader.values(handles).map_err(Refusal::unavailable)
 }
 
-fn prove(operator: &Operator, handles: &[Handle]) -> Result<Vec<Option<(InclusionProof, Bytes)>>, Refusal> {
+type Proved = Vec<Option<(InclusionProof, Bytes)>>;
+
+fn prove(operator: &Operator, reader: &Reader, handles: &[Handle]) -> Result<Proved, Refusal> {
     let is_unsettled = |batch| operator.recording.lock().is_unsettled(batch);
-    handles
-        .iter()
-        .map(|&it| operator.store.packs().proved(it, is_unsettled).map_err(Refusal::unavailable))
-        .collect()
+    handles.iter().map(|&it| reader.proved(it, is_unsettled).map_err(Refusal::unavailable)).collect()
 }
 
-fn proved_operands(
-    operator: &Operator,
-    AskOperands(handles): AskOperands,
-) -> Result<<AskOperands as Call>::Reply, Refusal> {
+/// Such a reply says nothing of a handle that it leaves out, so it may leave out what the bucket has not given.
+fn prove_some(operator: &Operator, reader: &Reader, handles: &[Handle]) -> Result<Proved, Refusal> {
     check_size(handles.len(), MAX_OPERANDS)?;
-    prove(operator, &handles)
+    prove(operator, reader, handles).inspect(|_| _ = reader.take_lack())
+}
+
+fn proved_operands(operator: &Operator, reader: &Reader, ask: &AskOperands) -> Result<Proved, Refusal> {
+    prove_some(operator, reader, &ask.0)
 }
 
 fn proved_values(
     operator: &Operator,
-    AskValues(handles): AskValues,
+    reader: &Reader,
+    AskValues(handles): &AskValues,
 ) -> Result<Vec<Option<ProvedValue>>, Refusal> {
-    let proved = proved_operands(operator, AskOperands(handles))?.into_iter();
+    let proved = prove_some(operator, reader, handles)?.into_iter();
     Ok(proved.map(|it| it.map(|(proof, bytes)| ProvedValue::new(&proof, bytes))).collect())
 }
 
 fn endorsements(
     operator: &Operator,
-    AskEndorsements(batches): AskEndorsements,
+    _: &Reader,
+    AskEndorsements(batches): &AskEndorsements,
 ) -> Result<Vec<Endorsement>, Refusal> {
     let Operator { ctx, store, .. } = operator;
     let endorse = |batch| {
         let root = store.packs().complete(batch).map_err(Refusal::unavailable).transpose()?;
         Some(root.map(|it| Endorsement::sign(&ctx.network, &ctx.identity, batch, it.block.hash, it.root)))
     };
-    batches.into_iter().filter_map(endorse).take(MAX_ENDORSEMENTS).collect()
+    batches.iter().copied().filter_map(endorse).take(MAX_ENDORSEMENTS).collect()
 }

@@ -9,13 +9,13 @@ use std::{
 
 use anyhow::Result;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use tokio::time::sleep;
+use tokio::{task::spawn_blocking, time::sleep};
 use veilpay_chain::{FollowError, RpcError, Tag};
 use veilpay_protocol::{
     BatchId, Block, BlockId, Tier,
-    wire::{AskOperands, AskSettled},
+    wire::{AskOperands, AskSettled, Call},
 };
-use veilpay_scheduler::{Engine, OfferedOperands, OldBlock, StartSurvey};
+use veilpay_scheduler::{Archive, CheckedOperands, Computed, Engine, OfferedOperands, OldBlock, StartSurvey};
 
 use crate::{Operator, checkpoints::final_roots, command::Command, read_ahead::ReadAhead, store::Store};
 
@@ -104,9 +104,29 @@ pub fn settled(operator: &Operator) -> u64 {
 pub async fn fetch_operands(operator: Arc<Operator>, peer: usize, call: AskOperands) {
     let reply =
         operator.peers[peer].call_without_deadline(&call, OPERANDS_PATIENCE).await.unwrap_or_default();
+    let (asked, given) = (call.0.clone(), checked(&operator, call, reply).await);
+    let is_whole = given.values().len() == asked.len();
+    _ = operator.commands.send(Command::Operands(peer, given)).await;
+    // The scheduler is not told of what is copied newest first, and peers may since have gone.
+    let store = operator.store.clone();
+    let own = move || {
+        let values = store.values(&asked).unwrap_or_default().into_iter().zip(asked);
+        values.filter_map(|(value, handle)| Some(Computed { handle, ciphertext: value? })).collect()
+    };
+    if !is_whole && let Ok(own) = spawn_blocking(own).await {
+        _ = operator.commands.send(Command::Adopt(own)).await;
+    }
+}
+
+/// What a final checkpoint proves of a peer's reply.
+pub async fn checked(
+    operator: &Operator,
+    call: AskOperands,
+    reply: <AskOperands as Call>::Reply,
+) -> CheckedOperands {
     let offered = OfferedOperands::new(call, reply);
-    let roots = final_roots(&operator, &offered.batches()).await.unwrap_or_default();
-    _ = operator.commands.send(Command::Operands(peer, offered.check(&roots))).await;
+    let roots = final_roots(operator, &offered.batches()).await.unwrap_or_default();
+    offered.check(&roots)
 }
 
 pub async fn read_history(operator: &Operator) -> Infallible {

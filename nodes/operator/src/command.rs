@@ -16,6 +16,8 @@ pub enum Command {
     /// The end of a call to this peer.
     Operands(usize, CheckedOperands),
     WantedBlocks(oneshot::Sender<Vec<u64>>),
+    /// Nothing more of the past is being copied newest first.
+    ReadInOrder,
     OldBlock(OldBlock),
     /// The ledger is up, and cannot give this wanted block.
     MissedBlock(u64),

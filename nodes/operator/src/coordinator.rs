@@ -82,7 +82,12 @@ impl Coordinator {
         let (settled, capacity) = (own.map_or(0, |block| block.number), settings.capacity(settings.slots));
         let policy = Policy { has_two_executors: network.contracts.second.is_some(), ..Policy::default() };
         let mut engine = Engine::new(operator.store.clone(), settled, capacity, policy)?;
+        let mut catch_up = CatchUp::new(operator.index, network.operators.len());
         let start = choose_start(&operator, &mut engine, own).await?;
+        if start != own {
+            catch_up.hold_back(true);
+            _ = operator.skipped_after.set(settled);
+        }
         *operator.recording.lock() = Recording::new(network, operator.index, start);
         operator.status.lock().recorded_through = settled;
         let rules = InputRules {
@@ -96,7 +101,7 @@ impl Coordinator {
         let show = move |crew| shown.status.lock().show_crew(crew);
         Ok(Self {
             engine,
-            catch_up: CatchUp::new(operator.index, network.operators.len()),
+            catch_up,
             intake: Intake::new(follow(operator.rpc.clone(), network, operator.scope(), start)),
             results: spawn_voter(operator.clone())?,
             workers: Workers::start(
@@ -293,6 +298,7 @@ impl Coordinator {
             Command::Adopt(accepted) => self.engine.adopt(accepted),
             Command::Operands(peer, checked) => self.catch_up.on_operands(&mut self.engine, peer, checked),
             Command::WantedBlocks(reply) => _ = reply.send(self.catch_up.wanted_blocks(&self.engine)),
+            Command::ReadInOrder => self.catch_up.hold_back(false),
             Command::OldBlock(block) => self.engine.take_old_block(block)?,
             Command::MissedBlock(number) => self.engine.miss_old_block(number),
             Command::Locate(handle, reply) => {
@@ -357,10 +363,11 @@ impl Coordinator {
         status.backlog = self.engine.backlog(Tier::Covered) + status.best_effort_backlog;
         status.awaited_backlog_s = self.engine.awaited_backlog().as_secs_f64();
         status.running_jobs = self.engine.running_jobs();
+        let copied = *self.operator.copied.lock();
         (status.evaluated, status.extra_adds, status.adopted) =
-            (counters.evaluated, counters.extra_adds, counters.adopted);
+            (counters.evaluated, counters.extra_adds, counters.adopted + copied.adopted);
         status.owed_pad_s = counters.owed_pad_us as f64 / 1e6;
-        status.adopted_pad_s = counters.adopted_pad_us as f64 / 1e6;
+        status.adopted_pad_s = (counters.adopted_pad_us + copied.adopted_pad_us) as f64 / 1e6;
         status.export();
         self.operator.ctx.set_lacking((status.workers == 0).then_some("workers"));
         Ok(())

@@ -18,7 +18,9 @@ mod command;
 mod coordinator;
 mod intake;
 mod memo;
+mod newest_first;
 mod read_ahead;
+mod recall;
 mod recorder;
 mod repair;
 mod settings;
@@ -45,23 +47,24 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::{
     signal::unix::{SignalKind, signal},
-    sync::{mpsc, oneshot},
+    sync::{SetOnce, mpsc, oneshot},
 };
 use veilpay_chain::{Rpc, Tag, wait_until_verified};
 use veilpay_node::{BadConfig, Context, Peer, process::start_again};
 use veilpay_protocol::{Digest, Handle, Network, PerClass, abi::Committees};
 pub use veilpay_scheduler::Stage;
-use veilpay_scheduler::{Recording, Subscriptions};
+use veilpay_scheduler::{Counters, Recording, Subscriptions};
 
 use crate::{
     command::Command,
     coordinator::Coordinator,
     memo::Memo,
-    store::{Integrity, Store},
+    store::{Bucket, Integrity, Purpose, Store},
 };
 pub use crate::{
-    settings::{NatsSettings, PadMode, Settings},
+    settings::{BucketSettings, NatsSettings, PadMode, Settings},
     status::Status,
+    store::WindowStatus,
     workers::{WorkerArgs, run_worker},
 };
 
@@ -82,6 +85,10 @@ struct Operator {
     recording: Mutex<Recording>,
     /// The block that peers had settled when this process started.
     surveyed: AtomicU64,
+    /// The block that its own disk had settled, if it then skipped ahead.
+    skipped_after: SetOnce<u64>,
+    /// What was copied newest first, of which the scheduler counts nothing.
+    copied: Mutex<Counters>,
     /// How often a load balancer has asked whether this process leads.
     leader_checks: AtomicU64,
     status: Mutex<Status>,
@@ -160,7 +167,8 @@ async fn run_on_store(mut ctx: Context, integrity: &Integrity) -> Result<()> {
         .with_context(|| format!("{address} is not an operator"))
         .context(BadConfig)?;
     let rpc = Rpc::new(&ctx.ledger_url).context(BadConfig)?;
-    let opening = open_store(integrity.clone(), &ctx.network, rpc.clone());
+    let bucket = settings.bucket.as_ref().map(Bucket::new).transpose()?;
+    let opening = open_store(integrity.clone(), &ctx.network, rpc.clone(), bucket);
     let Some(store) = told_to_stop.run_until_cancelled(opening).await else { return Ok(()) };
     let store = store.context("cannot open the store")?;
     let (commands, inbox) = mpsc::channel(QUEUED_COMMANDS);
@@ -173,6 +181,8 @@ async fn run_on_store(mut ctx: Context, integrity: &Integrity) -> Result<()> {
         digests: Memo::new(api::DIGEST_LIFETIME, api::KEPT_DIGESTS, |_| 1),
         recording: Mutex::new(Recording::new(&ctx.network, index, None)),
         surveyed: AtomicU64::new(0),
+        skipped_after: SetOnce::new(),
+        copied: Mutex::default(),
         leader_checks: AtomicU64::new(0),
         status: Mutex::new(Status::new(index, &settings)),
         store,
@@ -194,6 +204,7 @@ async fn run_on_store(mut ctx: Context, integrity: &Integrity) -> Result<()> {
         let operator = operator.clone();
         move || operator.store.check_tables().map_err(|error| operator.failures.try_send(error))
     });
+    let capacity = settings.capacity(settings.slots);
     let outcome = tokio::select! {
         served = ctx.serve(api::router(operator.clone(), settings.slots).merge(leader_route(operator.clone()))) => served,
         ended = coordinate(operator.clone(), settings, inbox) => ended,
@@ -201,6 +212,9 @@ async fn run_on_store(mut ctx: Context, integrity: &Integrity) -> Result<()> {
         Some(error) = failure.recv() => Err(error).context("cannot read the store"),
         never = recorder::run(&operator) => match never {},
         Err(error) = repair::run(&operator) => Err(error).context("cannot repair the store"),
+        Err(error) = recall::run(&operator, Purpose::Operand) => Err(error).context("cannot read the store"),
+        Err(error) = recall::run(&operator, Purpose::Vote) => Err(error).context("cannot read the store"),
+        Err(error) = newest_first::run(&operator, capacity) => Err(error).context("cannot write to the store"),
         never = adopter::run(&operator) => match never {},
         never = catch_up::read_history(&operator) => match never {},
         () = reload_on(hangups, &operator) => Ok(()),
@@ -234,7 +248,12 @@ fn leader_route(operator: Arc<Operator>) -> Router {
     Router::new().route("/v1/leader", get(leads))
 }
 
-async fn open_store(integrity: Integrity, network: &Network, rpc: Rpc) -> Result<Store> {
+async fn open_store(
+    integrity: Integrity,
+    network: &Network,
+    rpc: Rpc,
+    bucket: Option<Bucket>,
+) -> Result<Store> {
     let (since, network) = (network.contracts.founding.unwrap_or_default().since, network.label());
     let runtime = tokio::runtime::Handle::current();
     // The move's thread may outlive the runtime, so it waits for a task, which then fails, and uses no timer itself.
@@ -244,7 +263,8 @@ async fn open_store(integrity: Integrity, network: &Network, rpc: Rpc) -> Result
         Ok(futures::executor::block_on(runtime.spawn(ask))?)
     };
     let open = move || {
-        store::migrate(&integrity, &network, since, hash_of).and_then(|()| Store::open(&integrity, &network))
+        store::migrate(&integrity, &network, since, hash_of)
+            .and_then(|()| Store::open_with(&integrity, &network, bucket))
     };
     tokio::task::spawn_blocking(open).await?
 }

@@ -15,7 +15,7 @@ use rand::seq::SliceRandom;
 use tokio::{task::spawn_blocking, time::sleep};
 use veilpay_node::Peer;
 use veilpay_protocol::{
-    Handle,
+    Block, Computation, Handle, Tier,
     checkpoint::{PAGE_ENTRIES, Tree},
     wire::{AskHandle, AskManifest, HandleState},
 };
@@ -40,6 +40,12 @@ struct Manifest {
     handles: Vec<Handle>,
     /// Of their operations. Only the block tells those.
     classes: Option<Vec<CostClass>>,
+}
+
+/// The operations of a batch, in the order of its manifest.
+pub fn listed(block: &Block, tier: Tier) -> impl Iterator<Item = &Computation> {
+    let mut listed = HashSet::<Handle>::default();
+    block.batch(tier).filter(move |it| listed.insert(it.result))
 }
 
 pub async fn run(operator: &Operator) -> io::Result<Infallible> {
@@ -67,9 +73,7 @@ async fn repair(operator: &Operator, damaged: Damaged, quick_peer: &mut Option<u
         let rejected = match (were_rejected.get(&handle), &classes) {
             (Some(&rejected), _) => rejected,
             (None, Some(classes)) => classes[place].is_rejected(&ciphertext),
-            (None, None) => {
-                CostClass::Input.is_rejected(&ciphertext) && is_said_rejected(operator, handle).await
-            }
+            (None, None) => is_said_rejected(operator, handle, &ciphertext).await,
         };
         records.push(Record { handle, rejected, ciphertext });
     }
@@ -90,10 +94,8 @@ async fn find_manifest(operator: &Operator, damaged: Damaged) -> Manifest {
     loop {
         let error = match operator.rpc.final_block(batch.block.number, contracts, operator.scope()).await {
             Ok(block) => {
-                let mut listed = HashSet::<Handle>::default();
-                let computations = block.batch(batch.tier).filter(|it| listed.insert(it.result));
                 let (handles, classes) =
-                    computations.map(|it| (it.result, CostClass::of(&it.operation))).unzip();
+                    listed(&block, batch.tier).map(|it| (it.result, CostClass::of(&it.operation))).unzip();
                 return Manifest { handles, classes: Some(classes) };
             }
             Err(error) => error,
@@ -121,8 +123,11 @@ async fn listed_by(peer: &Peer, damaged: Damaged) -> Option<Vec<Handle>> {
     (Tree::new(&votes).root() == batch.root).then(|| votes.iter().map(|vote| vote.handle).collect())
 }
 
-/// Whether a zero is a rejected input, by the word of more peers than may be bad. No root says so.
-async fn is_said_rejected(operator: &Operator, handle: Handle) -> bool {
+/// Whether it is a rejected input. No root says so, so for a zero this goes by the word of more peers than may be bad.
+pub async fn is_said_rejected(operator: &Operator, handle: Handle, ciphertext: &[u8]) -> bool {
+    if !CostClass::Input.is_rejected(ciphertext) {
+        return false;
+    }
     let (call, may_be_bad) =
         (AskHandle(handle), operator.peers.len() - operator.ctx.network.operators.threshold);
     loop {
@@ -141,7 +146,7 @@ async fn is_said_rejected(operator: &Operator, handle: Handle) -> bool {
     }
 }
 
-fn others(operator: &Operator) -> impl Iterator<Item = &Peer> + Clone {
+pub fn others(operator: &Operator) -> impl Iterator<Item = &Peer> + Clone {
     operator.peers[..operator.index].iter().chain(&operator.peers[operator.index + 1..])
 }
 

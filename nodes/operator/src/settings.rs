@@ -1,6 +1,6 @@
 //! The `[operator]` table of `node.toml`.
 
-use std::path::PathBuf;
+use std::{ops::RangeInclusive, path::PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -9,6 +9,7 @@ use veilpay_scheduler::{Capacity, Costs};
 
 const MAX_SLOTS: usize = 4096;
 const MAX_COST_MS: f64 = 60_000.0;
+const WINDOWS_GB: RangeInclusive<f64> = 0.001..=1e6;
 
 /// The mode and the costs are read again on SIGHUP.
 #[derive(Clone, Debug, Deserialize)]
@@ -27,6 +28,30 @@ pub struct Settings {
     // journal/bugs/shared-nats.md.
     /// With this, the work is done by `veilpay worker` processes instead of threads.
     pub nats: Option<NatsSettings>,
+    // Off by default. Gain: the disk holds a window and the index, where a national year adds 4 TB. Why off: it takes a
+    // bucket of the operator's own. Turn on: before the disk holds two pay periods. See journal/history-in-buckets.md.
+    /// With this, old values leave the disk.
+    pub bucket: Option<BucketSettings>,
+}
+
+/// Either `folder`, or `url` with its keys. Nothing is taken from the environment.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BucketSettings {
+    /// How much of the packs stays on the disk.
+    pub window_gb: f64,
+    pub folder: Option<PathBuf>,
+    /// An S3 server, a bucket, and any folders within it.
+    pub url: Option<String>,
+    #[serde(default = "first_region")]
+    pub region: String,
+    pub access_key_id: Option<String>,
+    pub secret_key_file: Option<PathBuf>,
+}
+
+/// What servers without regions expect.
+fn first_region() -> String {
+    "us-east-1".into()
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,7 +93,15 @@ pub struct NatsSettings {
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { mode: PadMode::Cpu, slots: cores(), add_ms: 5.0, mul_ms: 25.0, input_ms: 50.0, nats: None }
+        Self {
+            mode: PadMode::Cpu,
+            slots: cores(),
+            add_ms: 5.0,
+            mul_ms: 25.0,
+            input_ms: 50.0,
+            nats: None,
+            bucket: None,
+        }
     }
 }
 
@@ -81,6 +114,11 @@ impl Settings {
                 *file = ctx.config_dir().join(&*file);
             }
         }
+        if let Some(BucketSettings { folder, secret_key_file, .. }) = &mut settings.bucket {
+            for path in [folder, secret_key_file].into_iter().flatten() {
+                *path = ctx.config_dir().join(&*path);
+            }
+        }
         Ok(settings)
     }
 
@@ -90,6 +128,12 @@ impl Settings {
         ensure!(
             costs.iter().all(|ms| (0.0..=MAX_COST_MS).contains(ms)),
             "a pad must be 0 to {MAX_COST_MS} ms"
+        );
+        ensure!(
+            self.bucket.as_ref().is_none_or(|it| WINDOWS_GB.contains(&it.window_gb)),
+            "operator.bucket.window_gb must be {} to {}",
+            WINDOWS_GB.start(),
+            WINDOWS_GB.end()
         );
         Ok(())
     }

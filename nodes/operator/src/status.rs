@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use veilpay_node::usage::Usage;
 
 use crate::{
-    PadMode, Settings, Stage,
+    PadMode, Settings, Stage, WindowStatus,
+    store::Window,
     workers::{Crew, cpu_time},
 };
 
@@ -20,6 +21,11 @@ pub struct Status {
     /// What it has been waiting for so long that it is not ready.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stalled_by: Option<String>,
+    /// What is wrong with its bucket. It stays ready.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trouble: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bucket: Option<WindowStatus>,
     /// While it is backfilling, `recorded_through` shows how far it has come.
     pub stage: Stage,
     /// Another process of this operator hands out the jobs, and submits the checkpoints.
@@ -87,6 +93,10 @@ impl Status {
     pub(crate) fn show_pad(&mut self, settings: &Settings) {
         (self.mode, self.add_ms, self.mul_ms, self.input_ms) =
             (settings.mode, settings.add_ms, settings.mul_ms, settings.input_ms);
+    }
+
+    pub(crate) fn with_window(self, window: Option<&Window>) -> Self {
+        Self { trouble: window.and_then(Window::trouble), bucket: window.map(Window::status), ..self }
     }
 
     /// Adds what only the operating system knows.

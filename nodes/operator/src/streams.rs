@@ -3,6 +3,7 @@
 use std::{io, sync::Arc, time::Duration, time::Instant};
 
 use axum::Router;
+use bytes::Bytes;
 use tokio::sync::broadcast;
 use tokio::time::{MissedTickBehavior, interval};
 use veilpay_node::{Account, Refusal, Subscriber, Subscribers, TimeShare};
@@ -126,11 +127,12 @@ impl Stream {
         let changed = subscriptions.lock().change(self.id, wants);
         let unknown = changed.map_err(|MustClose| Refusal::bad_call("the stream wants too much"))?;
         // Other streams rely on this look-up, and would wait for ever if the operator carried on without it.
-        let computed = votes(&self.operator, &unknown).map_err(|error| {
-            let refusal = Refusal::unavailable(&error);
-            _ = self.operator.failures.try_send(error);
-            refusal
-        })?;
+        let computed =
+            votes(&self.operator, &unknown, |it| self.operator.store.value(it)).map_err(|error| {
+                let refusal = Refusal::unavailable(&error);
+                _ = self.operator.failures.try_send(error);
+                refusal
+            })?;
         subscriptions.lock().on_computed(&computed);
         Ok(if computed.is_empty() { None } else { self.next_votes() })
     }
@@ -143,11 +145,15 @@ impl Stream {
     }
 }
 
-/// This operator's votes on those of `handles` that it has.
-pub fn votes(operator: &Operator, handles: &[Handle]) -> io::Result<Vec<Vote>> {
+/// This operator's votes on those of `handles` that `read` gives.
+pub fn votes(
+    operator: &Operator,
+    handles: &[Handle],
+    read: impl Fn(Handle) -> io::Result<Option<Bytes>>,
+) -> io::Result<Vec<Vote>> {
     let (mut votes, now) = (Vec::new(), Instant::now());
     for &handle in handles {
-        let read = || Ok(operator.store.value(handle)?.map(|bytes| Digest::of(&bytes)));
+        let read = || Ok(read(handle)?.map(|bytes| Digest::of(&bytes)));
         votes.extend(operator.digests.get(handle, now, read)?.map(|digest| Vote { handle, digest }));
     }
     Ok(votes)

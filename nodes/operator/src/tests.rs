@@ -88,7 +88,7 @@ fn a_move_that_waits_for_the_ledger_ends_with_an_error_and_no_panic_when_the_run
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let entered = runtime.enter();
     let rpc = Rpc::new(format!("http://{}", silent_ledger.local_addr().unwrap())).unwrap();
-    let mut opening = std::pin::pin!(open_store(integrity, &network, rpc));
+    let mut opening = std::pin::pin!(open_store(integrity, &network, rpc, None));
     assert!(futures::FutureExt::now_or_never(&mut opening).is_none());
     let _call = silent_ledger.accept().unwrap();
     drop(entered);

@@ -91,6 +91,15 @@ pub enum Place {
     Packed(BatchId),
 }
 
+/// Where an operand is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Presence {
+    Here,
+    /// It has left the disk. It is being brought back, and will then be [adopted](crate::Engine::adopt).
+    Coming,
+    Absent,
+}
+
 /// The distinct handles of a final batch, in the order of its manifest.
 pub struct Listing {
     pub block: BlockId,
@@ -142,6 +151,8 @@ pub struct StoredBatch {
 
 /// Reads see all earlier writes. A crash may lose any loose value. It may also lose the newest packs and the newest
 /// writes to tables, but the tables never keep a write without all earlier writes and packs.
+///
+/// An old packed value may leave the disk. No read waits for it, so it looks absent to all but [`Self::ask_back`].
 pub trait Archive {
     /// Whether it is known to have lost nothing else. Until then, what it holds is right, but may not be all.
     fn is_whole(&self) -> bool {
@@ -150,9 +161,14 @@ pub trait Archive {
 
     fn row(&self, handle: Handle) -> io::Result<Option<Row>>;
 
-    /// The ciphertexts of these handles.
+    /// The ciphertexts of these handles. Those that have left the disk are [coming](Presence::Coming) from then on.
     fn values(&self, handles: &[Handle]) -> io::Result<Vec<Option<Bytes>>> {
         handles.iter().map(|&handle| Ok(self.row(handle)?.map(|row| row.ciphertext))).collect()
+    }
+
+    /// The same for one handle, without its ciphertext.
+    fn ask_back(&self, handle: Handle) -> io::Result<Presence> {
+        Ok(if self.row(handle)?.is_some() { Presence::Here } else { Presence::Absent })
     }
 
     /// Adds a loose value, or gives one another home. This and the next five do not wait for the disk.

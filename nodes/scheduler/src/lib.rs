@@ -28,7 +28,8 @@ mod shortcut;
 mod subscriptions;
 
 pub use archive::{
-    Archive, CompleteBatch, Computed, Gap, Home, LAST_FINAL, Listing, Place, Record, Row, SETTLED, Table,
+    Archive, CompleteBatch, Computed, Gap, Home, LAST_FINAL, Listing, Place, Presence, Record, Row, SETTLED,
+    Table,
 };
 pub use catch_up::{
     Accepted, CatchUp, CheckedOperands, OfferedOperands, PageSearch, Round, Sources, Stage, StartSurvey,

@@ -189,6 +189,10 @@ impl Subscriptions {
         self.wanted.len()
     }
 
+    pub fn is_wanted(&self, handle: Handle) -> bool {
+        self.wanted.contains_key(&handle)
+    }
+
     /// Whether [`Self::next_votes`] has something for any stream.
     pub fn has_votes(&self) -> bool {
         self.subscribers.values().any(|subscriber| !subscriber.unsent.is_empty())

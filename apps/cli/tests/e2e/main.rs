@@ -4,6 +4,7 @@ mod alarm;
 mod alerts;
 mod anvil;
 mod bad_input;
+mod buckets;
 mod checkpoints;
 mod clerks;
 mod committees;

@@ -24,8 +24,6 @@ use crate::support::{
 const OPERATOR: NodeId = NodeId::operator(0);
 /// Of 256 operations each: enough for several packs.
 const PROGRAMS: u64 = 640;
-/// A handle and one limb.
-const LEAST_VALUE_BYTES: u64 = 96;
 
 sol! {
     interface Executor {
@@ -48,7 +46,12 @@ async fn an_operator_that_cannot_read_its_store_does_not_report_success() {
             (program * 256..(program + 1) * 256).flat_map(|n| [op].into_iter().chain(n.to_be_bytes()));
         let code: Bytes = [1].into_iter().chain(steps).collect();
         let run = Executor::runCall { code, operands: Bytes::new(), inputs: Vec::new(), isSponsored: true };
-        calculator.sender.send(Tx::call(network.contracts.executor, &run).gas(5_000_000)).await.unwrap();
+        let sent =
+            calculator.sender.send(Tx::call(network.contracts.executor, &run).gas(5_000_000)).await.unwrap();
+        // No one pack then holds them all.
+        if program == PROGRAMS / 2 {
+            sent.included().await.unwrap();
+        }
     }
     let (_, last) = calculator.run(&[Operation::Constant(7)]).await.unwrap();
     assert_eq!(calculator.read(&last).await, [7]);
@@ -80,15 +83,17 @@ async fn an_operator_that_cannot_read_its_store_does_not_report_success() {
         outbox.send(WantResults { add, ..WantResults::default() }).await;
         _ = tokio::time::timeout(Duration::from_secs(2), inbox.recv()).await;
     }
-    // It has no peer, so it computes that pack and all later ones again from the ledger.
-    let spared = (1 << 20) / LEAST_VALUE_BYTES;
+    // It has no peer, so it computes that pack again from the ledger, and none of the later ones.
     let has_computed_all = async || {
         assert_eq!(net.exit_status(OPERATOR), None, "it ended by itself");
         let status = stranger.get("/v1/status", PATIENCE).await.ok()?;
         let status: Status = serde_json::from_slice(&status).unwrap();
-        (status.stage == Stage::Complete && status.evaluated > PROGRAMS * 256 - spared).then_some(())
+        let has_given_up =
+            fs::read_to_string(net.plan().node(OPERATOR).log_file()).ok()?.contains("discarding");
+        (has_given_up && status.stage == Stage::Complete && status.evaluated > 0).then_some(status.evaluated)
     };
-    eventually("it has its values back", has_computed_all).await;
+    let evaluated = eventually("it has its values back", has_computed_all).await;
+    assert!(evaluated < PROGRAMS * 256, "it computed all {evaluated} again");
     let sample: Vec<_> = (0..PROGRAMS * 256).step_by(8).map(handle).collect();
     for handles in sample.chunks(MAX_ASK) {
         let values = stranger.call(&AskCiphertexts(handles.to_vec()), PATIENCE).await.unwrap();

@@ -5,6 +5,7 @@
 use std::{
     fs::{self, File},
     io,
+    ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
@@ -30,6 +31,8 @@ const FORMAT: u8 = 1;
 const CATALOG: &str = "catalog";
 /// Holds the number of packs that the next start is to keep.
 const CUT: &str = "cut";
+/// Holds the first and the end of the packs that the next start is to drop.
+const DROP: &str = "drop";
 /// Holds the place of an entry that the disk did not give. The next start takes it for lost if that happens again.
 const SUSPECT: &str = "suspect";
 
@@ -46,6 +49,7 @@ pub struct Pack {
     pub batch: BatchId,
     pub block_hash: B256,
     pub root: B256,
+    /// None once the pack is dropped.
     pub values: u32,
     pub segment: u32,
     pub offset: u64,
@@ -56,6 +60,21 @@ pub struct Pack {
 }
 
 impl Pack {
+    pub const NOTHING: Self = Self {
+        batch: BatchId(0),
+        block_hash: B256::ZERO,
+        root: B256::ZERO,
+        values: 0,
+        segment: 0,
+        offset: 0,
+        chunk_bytes: 0,
+        newest_block: 0,
+    };
+
+    pub fn is_dropped(&self) -> bool {
+        self.values == 0
+    }
+
     pub fn complete(&self) -> CompleteBatch {
         let block = BlockId { number: self.batch.block(), hash: self.block_hash };
         CompleteBatch { block, tier: self.batch.tier(), root: self.root, record: None }
@@ -102,6 +121,7 @@ impl Catalog {
         ensure!(header.network == keccak256(network), refusal("it belongs to another network"));
         let catalog = Self { seed: header.seed, folder: folder.into(), file, end: Mutex::default() };
         catalog.find_end()?;
+        catalog.drop_packs()?;
         Ok(catalog)
     }
 
@@ -130,6 +150,33 @@ impl Catalog {
     /// Has the next start forget this pack and all after it.
     pub fn cut_at_next_start(&self, number: u32) -> io::Result<()> {
         write_note(&self.folder, CUT, number)
+    }
+
+    /// Has the next start forget these packs, and no others.
+    pub fn drop_at_next_start(&self, packs: Range<u32>) -> io::Result<()> {
+        let note = format!("{} {}", packs.start, packs.end);
+        whole_file::replace(&self.folder.join(DROP), whole_file::PUBLIC, note.as_bytes())
+    }
+
+    /// Whether opening it will do that. Nothing may then rely on any of its packs.
+    pub fn will_drop_packs(folder: &Path) -> bool {
+        folder.join(DROP).exists()
+    }
+
+    /// Their entries stay, since the index names packs by number. One that is lost takes the place of the one before.
+    fn drop_packs(&self) -> io::Result<()> {
+        let Ok(note) = fs::read_to_string(self.folder.join(DROP)) else { return Ok(()) };
+        let numbers: Vec<u32> = note.split(' ').filter_map(|it| it.parse().ok()).collect();
+        let (first, end) = if let [first, end] = numbers[..] { (first, end.min(self.len())) } else { (0, 0) };
+        for place in first + 1..=end {
+            let own_or_earlier =
+                (1..=place).rev().find_map(|it| self.entry(it).ok()).unwrap_or(Pack::NOTHING);
+            let dropped = Pack { values: 0, ..own_or_earlier };
+            self.file.write_all_at(&encode(&dropped, self.seed ^ u64::from(place)), offset_of(place))?;
+        }
+        self.file.sync_data()?;
+        self.find_end()?;
+        fs::remove_file(self.folder.join(DROP))
     }
 
     fn entry(&self, place: u32) -> io::Result<Pack> {
@@ -182,8 +229,9 @@ impl Catalog {
 
 /// Empties the folder where it is, since it may be a link or a mount point. The catalog is replaced last.
 fn begin(folder: &Path, network: &str) -> io::Result<()> {
-    let folders = ["index", "loose", "segments"].map(|name| fs::remove_dir_all(folder.join(name)));
-    let notes = [CUT, SUSPECT].map(|name| fs::remove_file(folder.join(name)));
+    let folders = ["index", "kept", "loose", "moved", "segments", "used"]
+        .map(|name| fs::remove_dir_all(folder.join(name)));
+    let notes = [CUT, DROP, SUSPECT].map(|name| fs::remove_file(folder.join(name)));
     for removed in folders.into_iter().chain(notes) {
         removed.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })?;
     }

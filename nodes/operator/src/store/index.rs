@@ -51,6 +51,15 @@ impl View {
         ends.zip(starts).map(|(end, start)| end..start).filter(|gap| !gap.is_empty()).last()
     }
 
+    /// Files cover all packs before this one.
+    pub fn packs_on_disk(&self) -> u32 {
+        if self.gap().is_some() { 0 } else { self.packs_in_memory.start }
+    }
+
+    pub fn packs_in_memory(&self) -> Range<u32> {
+        self.packs_in_memory.clone()
+    }
+
     /// Neighbours of which none outweighs the others together. So an entry's run at least doubles with each merge.
     fn to_merge(&self) -> Option<&[Arc<Run>]> {
         let total = |runs: &[Arc<Run>]| runs.iter().map(|run| run.entries).sum::<u64>();
@@ -137,9 +146,9 @@ impl Index {
     }
 
     /// Call it just after the catalog is synced.
-    pub fn flush_if_full(&self) -> io::Result<()> {
+    pub fn flush_if_full(&self, is_forced: bool) -> io::Result<()> {
         let view = self.view();
-        if view.in_memory.iter().map(|list| list.len()).sum::<usize>() < ENTRIES_IN_MEMORY {
+        if !is_forced && view.in_memory.iter().map(|list| list.len()).sum::<usize>() < ENTRIES_IN_MEMORY {
             return Ok(());
         }
         let entries = view.in_memory.iter().flat_map(|list| list.iter().copied()).collect();

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use fjall::{Keyspace, KeyspaceCreateOptions};
 use serde::{Deserialize, de::DeserializeOwned};
 use veilpay_protocol::{B256, BatchId, BlockId, Digest, Handle, Vote, wire};
-use veilpay_scheduler::Home;
+use veilpay_scheduler::{Archive, Home};
 
 use super::{Integrity, Record, Store, index::ENTRIES_IN_MEMORY, tables::Tables};
 
@@ -160,7 +160,7 @@ impl OldStore {
         for entry in self.rows.iter() {
             let key = entry.key().map_err(|error| self.integrity.judge(error))?;
             let handle = Handle(key[..].try_into().map_err(|error| self.integrity.condemn(error))?);
-            if store.value(handle)?.is_none()
+            if store.row(handle)?.is_none()
                 && let Some((home, record)) = self.record(handle)?
             {
                 store.0.loose.put(home, &record);

@@ -1,34 +1,41 @@
 //! All complete batches: a [`Catalog`] of packs, the [`Segments`] that hold them, and an [`Index`] of their handles.
 //!
 //! A reader that meets damage waits until it is repaired. So damage costs time, and no caller can mistake it for a
-//! value that does not exist.
+//! value that does not exist. No reader waits for a segment that has left the [`Window`]: it is told that it is away.
 
-use std::{collections::BTreeMap, io, path::Path, time::Duration};
+use std::{collections::BTreeMap, io, ops::Range, path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::Notify;
 use veilpay_protocol::{
-    B256, BatchId, BlockId, Handle, Tier,
+    BatchId, BlockId, Handle, Tier,
     checkpoint::{InclusionProof, ManifestPage},
 };
 use veilpay_scheduler::CompleteBatch;
 
 use super::{
     Integrity,
+    bucket::{Bucket, Fetches, Moved},
     catalog::{Catalog, Pack, is_lost},
     index::{Incomplete, Index, Prefer},
-    record::{Record, is_damage},
+    pack::{Chunk, ChunkAt, PackReader, Packer},
+    record::{Record, away, closed, is_damage, read_at},
     run::Entry,
-    segments::{Chunk, ChunkAt, Packer, Segments},
+    segments::{SEGMENT_BYTES, Segments},
+    window::{LEAST_SEGMENTS, MOVED, Window},
 };
 
 const WAIT_FOR_INDEX: Duration = Duration::from_millis(10);
+const WAIT_FOR_BUCKET: Duration = Duration::from_secs(1);
+/// Any number of packs may repeat one handle. After so many that have left the disk, it counts as away.
+const MOST_MOVED_REPEATS: usize = 256;
 
 pub struct Packed {
     pub(super) catalog: Catalog,
     pub(super) index: Index,
-    segments: Segments,
+    pub(super) segments: Segments,
+    pub(super) window: Option<Window>,
     integrity: Integrity,
     health: Mutex<Health>,
     changed: Condvar,
@@ -40,6 +47,30 @@ struct Health {
     damaged: BTreeMap<u32, Pack>,
     is_closed: bool,
     has_no_repairs: bool,
+}
+
+pub enum Found<T> {
+    Here(T),
+    /// The index lists it, in a segment that is in the bucket.
+    Away,
+    Absent,
+}
+
+impl<T> Found<T> {
+    pub fn here(self) -> Option<T> {
+        if let Self::Here(found) = self { Some(found) } else { None }
+    }
+}
+
+pub struct Located {
+    pub pack: Pack,
+    pub chunk: Chunk,
+}
+
+impl Located {
+    fn offset(&self) -> u64 {
+        self.pack.offset + self.chunk.at.offset() as u64
+    }
 }
 
 /// A pack that readers are waiting for.
@@ -60,12 +91,23 @@ impl Damaged {
 }
 
 impl Packed {
-    pub(super) fn open(folder: &Path, network: &str, integrity: Integrity) -> anyhow::Result<Self> {
+    pub(super) fn open(
+        folder: &Path,
+        network: &str,
+        integrity: Integrity,
+        bucket: Option<Bucket>,
+    ) -> anyhow::Result<Self> {
         let catalog = Catalog::open(folder, network)?;
+        let has_moved = || folder.join(MOVED).read_dir().is_ok_and(|mut files| files.next().is_some());
+        if bucket.is_none() && has_moved() {
+            let advice = "a part of this store is in a bucket; put [operator.bucket] back into node.toml";
+            return Err(anyhow::anyhow!(advice).context(veilpay_node::BadConfig));
+        }
         let index = Index::open(&folder.join("index"), catalog.seed, catalog.len())?;
-        let segments = Segments::open(&folder.join("segments"), catalog.seed, catalog.last())?;
+        let segments = Segments::open(&folder.join("segments"), catalog.last())?;
+        let window = bucket.map(|it| Window::open(folder, catalog.seed, catalog.last(), it)).transpose()?;
         let (health, changed, damage_found) = Default::default();
-        Ok(Self { catalog, index, segments, integrity, health, changed, damage_found })
+        Ok(Self { catalog, index, segments, window, integrity, health, changed, damage_found })
     }
 
     pub fn complete(&self, batch: BatchId) -> io::Result<Option<CompleteBatch>> {
@@ -92,25 +134,63 @@ impl Packed {
         })
     }
 
-    /// A chunk that holds the handle.
-    pub(super) fn chunk(&self, handle: Handle, prefer: Prefer) -> io::Result<Option<(BatchId, Chunk)>> {
+    /// A chunk on the disk that holds the handle.
+    pub(super) fn chunk(&self, handle: Handle, prefer: Prefer) -> io::Result<Found<Located>> {
+        let mut moved = 0;
+        let found = self.find(handle.0.as_slice(), prefer, |entry, pack| {
+            let chunk = self.read_unless_moved(entry.pack, &pack, |it| it.chunk(entry.chunk))?;
+            let Some(chunk) = chunk.ok().or_else(|| self.kept_chunk(&pack, entry.chunk)) else {
+                moved += 1;
+                return Ok((moved >= MOST_MOVED_REPEATS).then_some(Found::Away));
+            };
+            Ok(chunk.get(handle).is_some().then_some(Found::Here(Located { pack, chunk })))
+        })?;
+        Ok(found.unwrap_or(if moved > 0 { Found::Away } else { Found::Absent }))
+    }
+
+    fn kept_chunk(&self, pack: &Pack, at: ChunkAt) -> Option<Chunk> {
+        let file = self.window.as_ref()?.kept.file(pack.segment).ok()?;
+        self.reader(pack, &|offset, length| read_at(&file, offset, length)).chunk(at).ok()
+    }
+
+    /// The first chunk that holds the handle, wherever that is.
+    pub(super) fn fetch_chunk(
+        &self,
+        handle: Handle,
+        prefer: Prefer,
+        fetches: &Fetches,
+    ) -> io::Result<Option<Located>> {
         self.find(handle.0.as_slice(), prefer, |entry, pack| {
-            let chunk = self.once_repaired(entry.pack, || self.segments.chunk(&pack, entry.chunk))?;
-            Ok(chunk.get(handle).is_some().then_some((pack.batch, chunk)))
+            let chunk = self.read(entry.pack, &pack, fetches, |it| it.chunk(entry.chunk))?;
+            Ok(chunk.get(handle).is_some().then_some(Located { pack, chunk }))
         })
     }
 
-    /// A batch that `is_unsettled` is used only if no other lists the handle, since its proof does not hold yet.
-    pub fn proved(
+    /// An operand was read from it.
+    pub(super) fn note_use(&self, used: &Located) {
+        if let Some(window) = &self.window {
+            window.kept.note_use(used.pack.segment, used.offset(), used.chunk.bytes.len());
+        }
+    }
+
+    /// The same for one that came from the bucket.
+    pub(super) fn keep(&self, used: &Located) -> io::Result<()> {
+        let Some((window, moved)) = self.window.as_ref().zip(self.moved(used.pack.segment)) else {
+            return Ok(());
+        };
+        window.kept.add(used.pack.segment, moved.len(), used.offset(), &used.chunk.bytes)
+    }
+
+    pub(super) fn proved(
         &self,
         handle: Handle,
         is_unsettled: impl Fn(BatchId) -> bool,
+        fetches: &Fetches,
     ) -> io::Result<Option<(InclusionProof, Bytes)>> {
         let prove = |entry: Entry, pack: Pack| {
-            self.once_repaired(entry.pack, || {
-                let chunk = self.segments.chunk(&pack, entry.chunk)?;
-                let proved =
-                    |it: &Record| Ok((self.segments.prove(&pack, &chunk, handle)?, it.ciphertext.clone()));
+            self.read(entry.pack, &pack, fetches, |reader| {
+                let chunk = reader.chunk(entry.chunk)?;
+                let proved = |it: &Record| Ok((reader.prove(&chunk, handle)?, it.ciphertext.clone()));
                 chunk.get(handle).map(proved).transpose()
             })
         };
@@ -125,32 +205,50 @@ impl Packed {
         unsettled.filter(|_| settled.is_none()).map_or(Ok(settled), |(entry, pack)| prove(entry, pack))
     }
 
-    pub fn manifest_page(&self, batch: BatchId, page: u32) -> io::Result<Option<ManifestPage>> {
+    pub(super) fn manifest_page(
+        &self,
+        batch: BatchId,
+        page: u32,
+        fetches: &Fetches,
+    ) -> io::Result<Option<ManifestPage>> {
         let Some((number, pack)) = self.batch(batch)? else { return Ok(None) };
-        self.once_repaired(number, || self.segments.manifest_page(&pack, page as usize))
+        self.read(number, &pack, fetches, |it| it.manifest_page(page as usize))
     }
 
-    /// Begins the next pack. Only one thread may make packs and sync them.
+    /// Begins a pack, which has no place yet.
     pub(super) fn packer(&self, block: BlockId, tier: Tier, values: usize) -> Packer {
-        let last = self.catalog.last();
-        let (segment, offset) = last.map_or((0, 0), |last| last.next_place());
-        self.segments.packer(Pack {
+        let pack = Pack {
             batch: BatchId::new(block.number, tier),
             block_hash: block.hash,
-            root: B256::ZERO,
             values: values as u32,
-            segment,
-            offset,
-            chunk_bytes: 0,
-            newest_block: last.map_or(0, |last| last.newest_block).max(block.number),
-        })
+            newest_block: block.number,
+            ..Pack::NOTHING
+        };
+        Packer::new(pack, self.catalog.seed)
     }
 
+    pub(super) fn segment_bytes(&self) -> u64 {
+        self.window
+            .as_ref()
+            .map_or(SEGMENT_BYTES, |it| SEGMENT_BYTES.min(it.bucket.window_bytes / LEAST_SEGMENTS))
+    }
+
+    pub(super) fn moved(&self, segment: u32) -> Option<Arc<Moved>> {
+        self.window.as_ref()?.moved(segment)
+    }
+
+    /// Only one thread at a time may add packs and sync them.
     pub(super) fn add(&self, packer: Packer) -> io::Result<CompleteBatch> {
         let number = self.catalog.len();
         let mut entries: Vec<_> =
             packer.places.iter().map(|(it, chunk)| self.entry(it.0.as_slice(), number, *chunk)).collect();
-        let (pack, bytes) = packer.finish();
+        let (mut pack, bytes) = packer.finish();
+        if let Some(last) = self.catalog.last() {
+            let end = last.offset + last.len() as u64;
+            let has_room = end < self.segment_bytes() && self.moved(last.segment).is_none();
+            (pack.segment, pack.offset) = if has_room { (last.segment, end) } else { (last.segment + 1, 0) };
+            pack.newest_block = pack.newest_block.max(last.newest_block);
+        }
         entries.push(self.own_entry(number, &pack));
         self.segments.write(&pack, &bytes)?;
         self.catalog.push(pack);
@@ -161,16 +259,44 @@ impl Packed {
     pub(super) fn sync(&self) -> io::Result<()> {
         self.segments.sync()?;
         self.catalog.sync()?;
-        self.index.flush_if_full()
+        // A full segment can leave the disk only once files of the index cover it.
+        let in_memory = self.index.view().packs_in_memory();
+        let holds_one_back = self.window.is_some()
+            && !in_memory.is_empty()
+            && self.pack(in_memory.start)?.segment < self.pack(in_memory.end - 1)?.segment;
+        self.index.flush_if_full(holds_one_back)
     }
 
-    /// Reads and checks a whole pack. Returns its length, and its entries of the index.
+    /// Reads and checks a whole pack, from the bucket if need be. Returns its length, and its entries of the index.
     pub(super) fn scan(&self, number: u32) -> io::Result<(usize, Vec<Entry>)> {
         let pack = self.pack(number)?;
-        let chunks = self.once_repaired(number, || self.segments.scan(&pack))?;
+        let chunks = loop {
+            if pack.is_dropped() {
+                break Vec::new();
+            }
+            let (window, moved) = match self.read_unless_moved(number, &pack, |it| it.scan())? {
+                Ok(chunks) => break chunks,
+                Err(moved) => moved,
+            };
+            match self.reader(&pack, &|offset, length| window.bucket.read(&moved, offset, length)).scan() {
+                Ok(chunks) => break chunks,
+                Err(error) => moved.note_damage(&error),
+            }
+            self.pause(WAIT_FOR_BUCKET)?;
+        };
         let places = chunks.iter().flat_map(|chunk| chunk.records.iter().map(|it| (it.handle, chunk.at)));
         let entries = places.map(|(handle, chunk)| self.entry(handle.0.as_slice(), number, chunk));
         Ok((pack.len(), entries.chain([self.own_entry(number, &pack)]).collect()))
+    }
+
+    /// Has the pack repaired on the disk if it is not whole there, whether or not the bucket has its segment.
+    pub(super) fn check_on_disk(&self, number: u32) -> io::Result<()> {
+        let pack = self.pack(number)?;
+        if pack.is_dropped() {
+            Ok(())
+        } else {
+            self.once_repaired(number, || self.on_disk(&pack, |it| it.scan().map(drop)))
+        }
     }
 
     pub fn next_damaged(&self) -> Option<Damaged> {
@@ -183,16 +309,16 @@ impl Packed {
     }
 
     pub fn salvage(&self, damaged: &Damaged) -> Vec<Record> {
-        self.segments.salvage(&damaged.pack)
+        self.on_disk(&damaged.pack, |it| it.salvage())
     }
 
     /// `records` are all of the batch, in the manifest's order.
     pub fn repair(&self, damaged: &Damaged, records: &[Record]) -> io::Result<()> {
-        let mut packer = self.segments.packer(damaged.pack);
+        let mut packer = Packer::new(damaged.pack, self.catalog.seed);
         packer.add(records);
         let (pack, bytes) = packer.finish();
         if pack != damaged.pack {
-            return Err(self.give_up(damaged, "the ledger's block is not the one that was stored"));
+            return Err(self.cut(damaged.number, format!("its {} is not the ledger's", pack.batch)));
         }
         self.segments.write(&pack, &bytes)?;
         self.health.lock().damaged.remove(&damaged.number);
@@ -202,11 +328,22 @@ impl Packed {
 
     /// A lost file damages thousands of packs in a row. They go together, or each would cost a wait and a restart.
     pub fn give_up(&self, damaged: &Damaged, reason: &str) -> io::Error {
-        let is_damaged = |&number: &u32| {
-            self.catalog.get(number).and_then(|pack| self.segments.scan(&pack)).is_err_and(|it| is_lost(&it))
+        let mut are_lost = BTreeMap::new();
+        let is_damaged = |number: u32| match self.catalog.get(number) {
+            Ok(pack) if pack.is_dropped() => true,
+            Ok(pack) => match self.window.as_ref().zip(self.moved(pack.segment)) {
+                Some((window, moved)) if pack.segment != damaged.pack.segment => *are_lost
+                    .entry(pack.segment)
+                    .or_insert_with(|| window.probe(&moved).is_err_and(|it| is_damage(&it))),
+                _ => self.on_disk(&pack, |it| it.scan()).is_err_and(|it| is_lost(&it)),
+            },
+            Err(error) => is_lost(&error),
         };
-        let first = (0..damaged.number).rev().take_while(is_damaged).last().unwrap_or(damaged.number);
-        self.cut(first, format!("{} cannot be repaired: {reason}", damaged.pack.batch))
+        self.drop_around(
+            damaged.number,
+            is_damaged,
+            format!("{} cannot be repaired: {reason}", damaged.pack.batch),
+        )
     }
 
     /// While a store is being moved, nothing repairs it. A pack that stays damaged is then given up, to be moved again.
@@ -218,6 +355,12 @@ impl Packed {
     pub(super) fn close(&self) {
         self.health.lock().is_closed = true;
         self.changed.notify_all();
+        self.window.iter().for_each(|window| window.bucket.close());
+    }
+
+    pub(super) fn wait_until_closed(&self) -> io::Error {
+        self.changed.wait_while(&mut self.health.lock(), |health| !health.is_closed);
+        closed()
     }
 
     /// Fails if the store is closed before the time is up.
@@ -235,14 +378,60 @@ impl Packed {
     ) -> io::Result<Option<T>> {
         let key = self.index.key(name);
         loop {
-            match self
-                .index
-                .find(&self.index.view(), key, prefer, |entry| pick(entry, self.pack(entry.pack)?))?
-            {
+            let unless_dropped = |entry: Entry| {
+                let pack = self.pack(entry.pack)?;
+                if pack.is_dropped() { Ok(None) } else { pick(entry, pack) }
+            };
+            match self.index.find(&self.index.view(), key, prefer, unless_dropped)? {
                 Ok(found) => return Ok(found),
                 Err(Incomplete) => self.pause(WAIT_FOR_INDEX)?,
             }
         }
+    }
+
+    /// From the disk, or else from what `fetches` has of the bucket.
+    fn read<T>(
+        &self,
+        number: u32,
+        pack: &Pack,
+        fetches: &Fetches,
+        read: impl Fn(&PackReader) -> io::Result<T>,
+    ) -> io::Result<T> {
+        self.read_unless_moved(number, pack, &read)?.or_else(|(window, moved)| {
+            let fetched = |offset, length| window.bucket.try_read(&moved, offset, length, fetches);
+            read(&self.reader(pack, &fetched))
+                .inspect_err(|error| moved.note_damage(error))
+                .map_err(|_| away())
+        })
+    }
+
+    fn read_unless_moved<T>(
+        &self,
+        number: u32,
+        pack: &Pack,
+        read: impl Fn(&PackReader) -> io::Result<T>,
+    ) -> io::Result<Result<T, (&Window, Arc<Moved>)>> {
+        let moved = || self.window.as_ref().zip(self.moved(pack.segment)).map(Err);
+        self.once_repaired(number, || match moved() {
+            Some(moved) => Ok(moved),
+            // It may have left in between.
+            None => self.on_disk(pack, &read).map(Ok).or_else(|error| moved().ok_or(error)),
+        })
+    }
+
+    fn on_disk<T>(&self, pack: &Pack, read: impl FnOnce(&PackReader) -> T) -> T {
+        read(
+            &self
+                .reader(pack, &|offset, length| read_at(&*self.segments.file(pack.segment)?, offset, length)),
+        )
+    }
+
+    fn reader<'a>(
+        &self,
+        pack: &'a Pack,
+        segment: &'a dyn Fn(u64, usize) -> io::Result<Bytes>,
+    ) -> PackReader<'a> {
+        PackReader { pack, seed: self.catalog.seed, segment }
     }
 
     fn once_repaired<T>(&self, number: u32, read: impl Fn() -> io::Result<T>) -> io::Result<T> {
@@ -263,13 +452,28 @@ impl Packed {
         self.pause(Duration::ZERO).and_then(|()| read())
     }
 
-    fn pack(&self, number: u32) -> io::Result<Pack> {
-        self.catalog
-            .get(number)
-            .map_err(|error| if is_lost(&error) { self.cut(number, error) } else { error })
+    pub(super) fn pack(&self, number: u32) -> io::Result<Pack> {
+        let is_entry_lost = |number| self.catalog.get(number).is_err_and(|it| is_lost(&it));
+        self.catalog.get(number).map_err(|error| {
+            if is_lost(&error) { self.drop_around(number, is_entry_lost, error) } else { error }
+        })
     }
 
-    /// The last resort: the operator starts again without this pack and those after it, and catches up.
+    /// The last resort: the operator starts again without this pack and its lost neighbours, and catches up.
+    fn drop_around(
+        &self,
+        number: u32,
+        mut is_lost: impl FnMut(u32) -> bool,
+        reason: impl std::fmt::Display,
+    ) -> io::Error {
+        let packs = Range {
+            start: (0..number).rev().take_while(|&it| is_lost(it)).last().unwrap_or(number),
+            end: (number + 1..self.catalog.len()).take_while(|&it| is_lost(it)).last().unwrap_or(number) + 1,
+        };
+        self.catalog.drop_at_next_start(packs).err().unwrap_or_else(|| self.integrity.condemn(reason))
+    }
+
+    /// The same for a pack of a history that is gone, which takes all later ones with it.
     fn cut(&self, number: u32, reason: impl std::fmt::Display) -> io::Error {
         self.catalog.cut_at_next_start(number).err().unwrap_or_else(|| self.integrity.condemn(reason))
     }
@@ -282,8 +486,4 @@ impl Packed {
     fn own_entry(&self, number: u32, pack: &Pack) -> Entry {
         self.entry(&pack.batch.0.to_le_bytes(), number, ChunkAt(0))
     }
-}
-
-fn closed() -> io::Error {
-    io::Error::new(io::ErrorKind::Interrupted, "the store is closed")
 }

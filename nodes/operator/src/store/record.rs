@@ -66,6 +66,24 @@ pub fn is_damage(error: &io::Error) -> bool {
         || matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
 }
 
+/// What was to be read is in the bucket, and not at hand.
+pub fn away() -> io::Error {
+    io::ErrorKind::WouldBlock.into()
+}
+
+pub fn is_away(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::WouldBlock && error.raw_os_error().is_none()
+}
+
+pub fn closed() -> io::Error {
+    io::Error::new(io::ErrorKind::Interrupted, "the store is closed")
+}
+
+pub fn remove_if_there(path: &Path) -> io::Result<()> {
+    fs::remove_file(path)
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
 pub fn read_at(file: &File, offset: u64, length: usize) -> io::Result<Bytes> {
     let mut bytes = vec![0; length];
     file.read_exact_at(&mut bytes, offset)?;

@@ -13,8 +13,8 @@ use std::{
 use bytes::{Buf, BufMut, Bytes};
 
 use super::{
+    pack::ChunkAt,
     record::{CHECKSUM_BYTES, append_checksum, damage, has_checksum, numbered_files, read_at, sync_folder},
-    segments::ChunkAt,
 };
 
 const PAGE_BYTES: usize = 4096;

@@ -1,5 +1,8 @@
 //! The store as a whole. In tests its files are small, so that a short history has many of each kind.
 
+mod buckets;
+mod s3_server;
+
 use std::{
     ops::Range,
     path::{Path, PathBuf},
@@ -74,10 +77,10 @@ fn assert_packed(store: &Store, number: u64, serials: Range<u64>) {
     let manifest: Vec<_> = serials.clone().map(record).map(vote).collect();
     let tree = Tree::new(&manifest);
     assert_eq!(store.packs().complete(batch(number)).unwrap().unwrap().root, tree.root());
-    let pages = (0..).map_while(|page| store.packs().manifest_page(batch(number), page).unwrap());
+    let pages = (0..).map_while(|page| store.reader().manifest_page(batch(number), page).unwrap());
     assert!(pages.eq(tree.pages(&manifest)));
     for (index, serial) in Vec::from_iter(serials).into_iter().enumerate().rev().step_by(7) {
-        let (proof, bytes) = store.packs().proved(record(serial).handle, |_| false).unwrap().unwrap();
+        let (proof, bytes) = store.reader().proved(record(serial).handle, |_| false).unwrap().unwrap();
         assert_eq!(
             (proof.batch, proof.path, bytes),
             (batch(number), tree.path(index), record(serial).ciphertext)
@@ -104,19 +107,22 @@ fn with_a_peer(store: &Store, read: impl FnOnce() + Send) -> usize {
         scope.spawn(|| store.run());
         let reader = scope.spawn(read);
         while !reader.is_finished() {
-            std::thread::sleep(Duration::from_millis(1));
-            let Some(damaged) = store.packs().next_damaged() else { continue };
-            let (all, intact) = (
-                Vec::from_iter(of_block(damaged.batch().block.number).map(record)),
-                store.packs().salvage(&damaged),
-            );
-            assert!(intact.iter().all(|it| all.contains(it)));
-            fetched.fetch_add(all.len() - intact.len(), Relaxed);
-            store.packs().repair(&damaged, &all).unwrap();
+            fetched.fetch_add(repair_next(store), Relaxed);
         }
         store.close();
     });
     fetched.into_inner()
+}
+
+/// Returns how many values had to be fetched.
+fn repair_next(store: &Store) -> usize {
+    std::thread::sleep(Duration::from_millis(1));
+    let Some(damaged) = store.packs().next_damaged() else { return 0 };
+    let (all, intact) =
+        (Vec::from_iter(of_block(damaged.batch().block.number).map(record)), store.packs().salvage(&damaged));
+    assert!(intact.iter().all(|it| all.contains(it)));
+    store.packs().repair(&damaged, &all).unwrap();
+    all.len() - intact.len()
 }
 
 #[test]
@@ -148,10 +154,10 @@ fn a_handle_of_many_batches_is_proved_by_the_only_one_that_is_recorded_and_hides
     (1..2000).for_each(|number| _ = pack(&store, number, 0..1));
     for _is_on_disk in [false, true] {
         for recorded in [0, 777, 1999].map(batch) {
-            let proved = store.packs().proved(record(0).handle, |it| it != recorded).unwrap();
+            let proved = store.reader().proved(record(0).handle, |it| it != recorded).unwrap();
             assert_eq!(proved.unwrap().0.batch, recorded, "the proof leads to no checkpoint");
         }
-        assert!(store.packs().proved(record(0).handle, |_| true).unwrap().is_some());
+        assert!(store.reader().proved(record(0).handle, |_| true).unwrap().is_some());
         assert!((0..3000).all(|serial| has(&store, serial)));
         store.save_all().unwrap();
     }
@@ -164,7 +170,7 @@ fn a_repeat_is_proved_by_its_own_batch_while_the_first_is_unfinished() {
     put(&store, 1, 0..2);
     let repeat = pack(&store, 2, 0..1);
     for _ in 0..2 {
-        let (proof, _) = store.packs().proved(record(0).handle, |it| it == batch(1)).unwrap().unwrap();
+        let (proof, _) = store.reader().proved(record(0).handle, |it| it == batch(1)).unwrap().unwrap();
         assert_eq!((proof.batch, proof.root(record(0).handle)), (batch(2), repeat.root));
         pack(&store, 1, 0..2);
     }
@@ -343,6 +349,37 @@ fn no_damage_to_any_file_or_folder_makes_the_store_answer_wrongly_or_lack_a_valu
             !integrity.is_marked()
         };
         assert!((0..BLOCKS).any(|_| start()), "it never recovers from damage {kind} to {name:?}");
+    }
+}
+
+#[test]
+fn a_pack_that_is_given_up_takes_only_its_damaged_neighbours_with_it() {
+    type Harm = (&'static str, fn(&Store, u32) -> u64, usize);
+    let in_segment: Harm = ("segments/0", |store, number| store.packs().pack(number).unwrap().offset, 100);
+    let in_catalog: Harm = ("catalog", |_, number| 128 * (u64::from(number) + 1), 8);
+    for (file, place_of, length) in [in_segment, in_catalog] {
+        let folder = tempfile::tempdir().unwrap();
+        let store = open(folder.path());
+        fill(&store, 0..24);
+        let file = record::open_to_write(&folder.path().join("values").join(file)).unwrap();
+        for place in [2, 3, 4].map(|number| place_of(&store, number)) {
+            std::os::unix::fs::FileExt::write_all_at(&file, &vec![0xff; length], place).unwrap();
+        }
+        store.packs().forgo_repairs();
+        store.value(record(of_block(3).start).handle).unwrap_err();
+        drop(store);
+
+        // The tables go even if their mark is lost.
+        let store = open(folder.path());
+        store.save_all().unwrap();
+        assert_eq!(SETTLED.get(&store, ()).unwrap(), None);
+        (0..2).chain(5..24).for_each(|number| assert_packed(&store, number, of_block(number)));
+        assert!((2..5).all(
+            |it| !store.is_packed(block(it), Tier::Covered).unwrap() && !has(&store, of_block(it).start)
+        ));
+        store.packs().scrub_once(|_| Ok(())).unwrap();
+        fill(&store, 2..5);
+        (0..24).for_each(|number| assert_packed(&store, number, of_block(number)));
     }
 }
 

@@ -39,7 +39,7 @@ impl Packed {
         self.index.fill(first..gap.end, entries)
     }
 
-    /// Reads everything, slowly, so that damage is repaired while peers still have what is lost.
+    /// Reads all that is on the disk, slowly, so that damage is repaired while peers still have what is lost.
     pub(super) fn scrub(&self) -> io::Result<Infallible> {
         loop {
             self.scrub_once(|bytes| {
@@ -55,7 +55,9 @@ impl Packed {
         let packs = self.catalog.len();
         let first = rand::thread_rng().gen_range(0..=packs);
         for number in (first..packs).chain(0..first) {
-            pace(self.scan(number)?.0)?;
+            if self.moved(self.pack(number)?.segment).is_none() {
+                pace(self.scan(number)?.0)?;
+            }
         }
         for run in &self.index.view().runs {
             let read = run.iter().zip(1..).try_for_each(|(entry, count)| match entry {

@@ -45,6 +45,7 @@ pub struct CatchUp {
     is_at_head: bool,
     /// It has all covered work that was recorded between its start and `reached`.
     has_recent_work: bool,
+    is_held_back: bool,
     sources: Sources,
     operands: OperandFetcher,
 }
@@ -56,6 +57,7 @@ impl CatchUp {
             reached: 0,
             is_at_head: false,
             has_recent_work: false,
+            is_held_back: false,
             sources: Sources::new(index, peers),
             operands: OperandFetcher::new(index, peers),
         }
@@ -63,6 +65,11 @@ impl CatchUp {
 
     pub fn stage(&self) -> Stage {
         self.stage
+    }
+
+    /// While its caller copies the past newest first, it reads no old block but those that new work needs.
+    pub fn hold_back(&mut self, is_held_back: bool) {
+        self.is_held_back = is_held_back;
     }
 
     /// Call it after every event, and before any job is handed out.
@@ -110,7 +117,7 @@ impl CatchUp {
     /// The final blocks to read now, each for [`Engine::take_old_block`].
     pub fn wanted_blocks(&self, engine: &Engine<impl Archive>) -> Vec<u64> {
         if self.may_work(engine) {
-            engine.wanted_blocks(self.sources.have_all_disappointed())
+            engine.wanted_blocks(self.sources.have_all_disappointed(), self.is_held_back)
         } else {
             Vec::new()
         }

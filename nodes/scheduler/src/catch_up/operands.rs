@@ -111,6 +111,12 @@ pub struct OfferedOperands(Vec<(Computed, InclusionProof)>);
 #[derive(Default)]
 pub struct CheckedOperands(Vec<Computed>);
 
+impl CheckedOperands {
+    pub fn values(&self) -> &[Computed] {
+        &self.0
+    }
+}
+
 impl OfferedOperands {
     pub fn new(AskOperands(asked): AskOperands, reply: Vec<Option<(InclusionProof, Bytes)>>) -> Self {
         let given = asked.into_iter().zip(reply).filter_map(|(handle, given)| {

@@ -103,12 +103,10 @@ impl<A: Archive> Engine<A> {
         }
     }
 
-    pub(crate) fn wanted_blocks(&self, must_recompute: bool) -> Vec<u64> {
+    pub(crate) fn wanted_blocks(&self, must_recompute: bool, is_held_back: bool) -> Vec<u64> {
         let Some(history) = &self.history else { return Vec::new() };
-        history.wanted(
-            self.may_hurry(),
-            must_recompute || self.backlog.uncopied(..history.next).nth(MAX_BATCHES_TO_COPY).is_none(),
-        )
+        let has_room = || self.backlog.uncopied(..history.next).nth(MAX_BATCHES_TO_COPY).is_none();
+        history.wanted(self.may_hurry(), must_recompute || !is_held_back && has_room())
     }
 
     /// Newer work may fill the memory while it waits for the hurried blocks, so one of them can always be in it.

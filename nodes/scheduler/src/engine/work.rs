@@ -6,7 +6,7 @@ use veilpay_protocol::{Computation, Handle};
 
 use super::{Engine, paging::PAGES_PER_CALL};
 use crate::{
-    Archive, Assignment, Computed, Home, JobId,
+    Archive, Assignment, Computed, Home, JobId, Presence,
     archive::lost,
     graph::{Entry, Node, NodeId, Priority},
     plan::{LARGE_JOB_US, Steps},
@@ -168,30 +168,37 @@ impl<A: Archive> Engine<A> {
     }
 
     /// Ends a job whose operand the archive lacks. That is an error, unless a reorganization has taken the job's work
-    /// away, or the operand may be best-effort work that a second executor knew nothing of.
+    /// away, or the operand has left the disk, or may be best-effort work that a second executor knew nothing of.
     pub fn cannot_load(&mut self, job: JobId, operand: Handle) -> io::Result<()> {
         let tasks = self.jobs.get(&job).cloned().unwrap_or_default();
         self.finish(job, Vec::new());
         let may_come = |engine: &Self| engine.may_hold_best_effort() || engine.graph.is_pending(operand);
         if job <= self.last_job_before_revert {
-            Ok(())
-        } else if self.policy.has_two_executors && (may_come(self) || self.archive.row(operand)?.is_some()) {
-            tasks.iter().flat_map(|steps| steps.iter()).try_for_each(|step| self.wait_for_operands(step))
-        } else {
-            Err(lost(operand))
+            return Ok(());
         }
+        let lacking = match self.archive.ask_back(operand)? {
+            Presence::Coming => Presence::Coming,
+            Presence::Here if !self.policy.has_two_executors => return Ok(()),
+            Presence::Absent if !(self.policy.has_two_executors && may_come(self)) => {
+                return Err(lost(operand));
+            }
+            _ => Presence::Absent,
+        };
+        tasks.iter().flat_map(|steps| steps.iter()).try_for_each(|step| self.wait_for_operands(step, lacking))
     }
 
-    /// Nobody has paid for what is missing, so it is not hurried.
-    fn wait_for_operands(&mut self, step: &Computation) -> io::Result<()> {
-        for operand in step.operation.operands().filter(|it| it.table().is_none() && !is_partial_sum(*it)) {
+    /// For those that are `lacking`. Nobody has paid for what is absent, so it is not hurried.
+    fn wait_for_operands(&mut self, step: &Computation, lacking: Presence) -> io::Result<()> {
+        let may_lack =
+            |it: &Handle| (lacking == Presence::Coming || it.table().is_none()) && !is_partial_sum(*it);
+        for operand in step.operation.operands().filter(may_lack) {
             let Some((id, node)) = self.graph.maker(step.result) else { break };
             let is_waited_for = self
                 .graph
                 .behind(&node.needs)
                 .chain([(id, node)])
                 .any(|(_, it)| it.results().any(|it| it == operand));
-            if !is_waited_for && self.archive.row(operand)?.is_none() {
+            if !is_waited_for && self.archive.ask_back(operand)? == lacking {
                 self.graph.wait_for(id, operand);
             }
         }

@@ -1,4 +1,4 @@
-//! Random damage to every kind of file that an operator keeps. `docs/catching-up.md` says how to run it at length.
+//! Random damage to every kind of file that an operator keeps. `docs/store.md` says how to run it at length.
 
 use std::collections::BTreeMap;
 use std::fs;
