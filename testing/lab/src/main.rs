@@ -53,7 +53,7 @@ use veilpay_node::process;
 use crate::args::{BenchArgs, CheckArgs};
 use crate::costs::CostsArgs;
 use crate::report::Outcome;
-use crate::soak::{SoakArgs, wipe::WipeArgs};
+use crate::soak::{SoakArgs, wipe::WipeArgs, years::YearsArgs};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -81,6 +81,8 @@ enum Command {
     Soak(SoakArgs),
     /// Wipe an operator under payday's load after a long history, and time its return
     Wipe(WipeArgs),
+    /// Play a year of paydays with history in buckets, and report each role's disk, memory and start-up
+    Years(YearsArgs),
 }
 
 #[tokio::main]
@@ -110,6 +112,7 @@ async fn run(command: Command) -> Result<Outcome> {
         Command::Costs(args) => until_interrupted(costs::run(&args)).await,
         Command::Soak(args) => until_interrupted(soak::run(&args)).await,
         Command::Wipe(args) => until_interrupted(soak::wipe::run(&args)).await,
+        Command::Years(args) => until_interrupted(soak::years::run(&args)).await,
         Command::Front(args) => {
             veilpay_adversary::run_front(args, on_signal()?).await.map(|()| Outcome::Passed)
         }

@@ -22,7 +22,8 @@ use veilpay_protocol::Identity;
 use super::POLL;
 use crate::apps;
 
-const WORKERS_PER_FIRM: usize = 500;
+pub const WORKERS_PER_FIRM: usize = 500;
+const WORKERS_PER_READER: usize = 20;
 pub const BATCH: usize = 100;
 pub const OPERATIONS_PER_PAYMENT: u64 = 27;
 /// They carry its proof's verdict into the books.
@@ -43,6 +44,15 @@ pub struct Employer {
     workers: Vec<Address>,
     /// Of the last run that was proved.
     pub gross_micros: i128,
+    pub readers: Vec<Reader>,
+}
+
+/// A worker who has a key, as of that run.
+#[derive(Clone)]
+pub struct Reader {
+    pub identity: Arc<Identity>,
+    pub gross_micros: i128,
+    pub to_date_micros: i128,
 }
 
 /// What one employer sends, in order.
@@ -52,21 +62,33 @@ pub struct Payday {
 }
 
 /// Proves the hiring and the first pay run of each firm, and gives the employers gas.
-pub async fn found(net: &Localnet, client: &Client, firms: usize, seed: u64) -> Result<Vec<Payday>> {
+pub async fn found(
+    net: &Localnet,
+    client: &Client,
+    firms: usize,
+    runs: usize,
+    seed: u64,
+) -> Result<Vec<Payday>> {
     eprintln!("proving {} salaries and as many bonuses", firms * WORKERS_PER_FIRM);
-    let prove = |index| first_payday(client, &mut ChaCha8Rng::seed_from_u64(seed << 32 | index as u64));
+    let prove = |index| first_payday(client, runs, &mut ChaCha8Rng::seed_from_u64(seed << 32 | index as u64));
     let prove_all = || (0..firms).into_par_iter().map(prove).collect::<Result<Vec<_>>>();
     let paydays = tokio::task::block_in_place(prove_all)?;
     net.fund(&paydays.iter().map(|it| it.employer.identity.address()).collect::<Vec<_>>()).await?;
     Ok(paydays)
 }
 
-fn first_payday(client: &Client, rng: &mut ChaCha8Rng) -> Result<Payday> {
+fn first_payday(client: &Client, runs: usize, rng: &mut ChaCha8Rng) -> Result<Payday> {
     let identity = Arc::new(Identity::generate(rng));
     let (payroll, create) =
-        apps::found(client.network(), identity.address(), [1800, 520, 765, 400], 2, None, B256::ZERO);
-    let workers = (0..WORKERS_PER_FIRM).map(|_| Address::new(rng.r#gen())).collect();
-    let mut employer = Employer { identity, payroll, workers, gross_micros: 0 };
+        apps::found(client.network(), identity.address(), [1800, 520, 765, 400], runs, None, B256::ZERO);
+    let reader = |_| Reader { identity: Identity::generate(rng).into(), gross_micros: 0, to_date_micros: 0 };
+    let readers = Vec::from_iter((0..WORKERS_PER_FIRM / WORKERS_PER_READER).map(reader));
+    let address = |index: usize| match index % WORKERS_PER_READER {
+        0 => readers[index / WORKERS_PER_READER].identity.address(),
+        _ => Address::new(rng.r#gen()),
+    };
+    let workers = (0..WORKERS_PER_FIRM).map(address).collect();
+    let mut employer = Employer { identity, payroll, workers, gross_micros: 0, readers };
 
     let deposit = employer.input(client, bindings::deposit(B256::ZERO), 1 << 40, Step::DEPOSIT_LIMBS)?;
     let hire = |&account: &Address| {
@@ -85,10 +107,15 @@ impl Employer {
     pub fn pay_run(&mut self, client: &Client, run: usize, rng: &mut impl Rng) -> Result<Vec<Tx>> {
         let mut batches = Vec::new();
         self.gross_micros = 0;
-        for workers in self.workers.chunks(BATCH) {
+        for (workers, readers) in
+            self.workers.chunks(BATCH).zip(self.readers.chunks_mut(BATCH / WORKERS_PER_READER))
+        {
             let bonuses = Vec::from_iter(workers.iter().map(|_| (rng.gen_range(0..100_000), AMOUNT_LIMBS)));
-            self.gross_micros +=
-                bonuses.iter().map(|(cents, _)| i128::from(SALARY_CENTS + cents) * 10_000).sum::<i128>();
+            let grosses = bonuses.iter().map(|(cents, _)| i128::from(SALARY_CENTS + cents) * 10_000);
+            self.gross_micros += grosses.clone().sum::<i128>();
+            for (reader, gross) in readers.iter_mut().zip(grosses.step_by(WORKERS_PER_READER)) {
+                (reader.gross_micros, reader.to_date_micros) = (gross, reader.to_date_micros + gross);
+            }
             let sender = bindings::batch(&apps::period(run), workers);
             let inputs = client.encrypt_batch_blocking(&bonuses, self.payroll, sender)?;
             batches.push(Step::pay(apps::batch(run, workers.to_vec(), inputs), None));

@@ -3,9 +3,11 @@
 
 mod firms;
 pub mod wipe;
+pub mod years;
 
 use std::{
     fs,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -57,7 +59,7 @@ pub async fn run(args: &SoakArgs) -> Result<()> {
     let net = plan.start().await?;
     let client = Client::connect(net.network().clone()).await?;
 
-    let paydays = firms::found(&net, &client, args.firms, 0).await?;
+    let paydays = firms::found(&net, &client, args.firms, 1, 0).await?;
     let samples = [0, args.firms / 2, args.firms - 1].map(|index| paydays[index].employer.clone());
 
     let (total, evaluated) = (args.firms as u64 * OPERATIONS_PER_FIRM, AtomicU64::new(0));
@@ -143,7 +145,7 @@ async fn status(net: &Localnet) -> Result<Value> {
 fn size_of(path: &Path) -> Result<u64> {
     match path.is_dir() {
         true => fs::read_dir(path)?.map(|entry| size_of(&entry?.path())).sum(),
-        false => Ok(path.metadata()?.len()),
+        false => Ok(path.metadata()?.blocks() * 512),
     }
 }
 

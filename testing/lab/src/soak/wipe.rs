@@ -67,7 +67,7 @@ pub async fn run(args: &WipeArgs) -> Result<()> {
     let client = Client::connect(net.network().clone()).await?;
 
     let firms = args.operations.div_ceil(OPERATIONS_PER_FIRM) as usize;
-    let history = firms::found(&net, &client, firms, args.seed).await?;
+    let history = firms::found(&net, &client, firms, 2, args.seed).await?;
     let again = second_runs(&client, &history, args.seed)?;
     let employers: Vec<_> = again.iter().map(|payday| payday.employer.clone()).collect();
     let operations = make_history(&net, history).await?;
