@@ -895,7 +895,8 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [Operators on shared machines, and why checkpoints lag](operators-on-shared-machines.md) | 2027-01-08 | |
 | [Tasks, their order, and a standby](operator-tasks.md) | 2027-01-08 | |
 | [The store: loose values and packs](operator-store.md) | 2027-01-08 | |
-| [An operator returns in seconds](catching-up.md) | 2027-01-05 | |
+| [Years of paydays on a bounded disk](history-in-buckets.md) | 2027-01-10 | |
+| [An operator returns in seconds](catching-up.md) | 2027-01-05 | Its order of copying is superseded by [history-in-buckets](history-in-buckets.md) |
 | [Attacking an operator's return](attacking-the-return.md) | 2027-01-05 | |
 | [Strict priorities, and one kind of lane](lanes.md) | 2027-01-05 | The place of long totals is superseded by [long-totals](long-totals.md) |
 | [Where an operator's time, disk and memory go](operator-costs.md) | 2027-01-05 | |
