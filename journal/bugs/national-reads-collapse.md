@@ -42,3 +42,6 @@ It proves nothing: all four cores were full from 100 s on, and work waited up to
 `they_also_share_the_payslips_that_all_of_them_were_given_before` is expected to fail. It shows that weakness, and not the run's collapse.
 
 **Since [only gateways wait](../only-gateways-wait.md),** nothing is sealed before it is needed. That test still fails, with about 1,080 reads a second of the 1,200 that it asks for. By reading, a window is too large until its node's first slow reply.
+
+**It is only a beginning.** Played on for 18 s more, the three served 1,453 to 1,525 a second, of a possible 1,500, with nine asks for each read. So the loss is in the first ten seconds, in which they served 1,101.
+By reading, one slow node's late reads all go to another that has nothing open yet. Giving a replacement only as much as it has lately answered should cure that. It was not built, since a far, idle node would then take several round trips to stand in for a silent one, in a block of payslips.
