@@ -141,7 +141,7 @@ pub enum Error {
         "that link is cut off, or was changed on its way. Copy the whole of it from your employer's message"
     )]
     LinkDamaged,
-    #[error("that link no longer works. Your employer may have replaced it, and can give you a new one")]
+    #[error("that link no longer works. Ask your employer for a new one")]
     LinkVoid,
     #[error(
         "that link was claimed on {}. If that was not you, tell your employer at once, since somebody else gets your pay",

@@ -115,6 +115,12 @@ pub trait Host: Clone {
     /// Signs with one of the host's keys: the wallet's, or the reader's, which takes no prompt.
     async fn sign(&self, signer: Address, message: &Message) -> Result<Bytes, HostError>;
 
+    /// A secret that the actor gets again for the same message, and that the firm's reader alone cannot work out. A
+    /// contract wallet's own signature will not do, since it may be public.
+    async fn secret_of(&self, message: &Message) -> Result<B256, HostError> {
+        Ok(crate::reader_secret(&self.sign(self.actor(), message).await?))
+    }
+
     /// An input for each, in order. Equal plaintexts must give equal bytes, on every host.
     async fn encrypt(&self, app: Address, values: Vec<Plaintext>) -> Result<Vec<Bytes>, HostError>;
 

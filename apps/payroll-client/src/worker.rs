@@ -11,7 +11,7 @@ use veilpay_payroll_rules::{Cents, Micros, Rate};
 
 pub use self::{before_move::WholeYear, keys::Holder};
 use crate::{
-    Error, Firm, Host, HostError, Posting,
+    Error, Firm, Host, HostError, Names, Posting,
     abi::{self, Contract, Contract::ContractErrors as Refusal, Credit::AdvanceRequest},
     bindings,
     cover::Claim,
@@ -228,6 +228,12 @@ impl<H: Host> Worker<H> {
     /// The address that it was hired as.
     pub fn account(&self) -> Address {
         self.account
+    }
+
+    /// What the firm calls it, and itself.
+    pub async fn names(&self) -> Result<Names, Error> {
+        let profile = self.firm.profile(self.record().await?.reader, self.account).await?;
+        Ok(profile.unwrap_or_default().1)
     }
 
     /// What is public about it.

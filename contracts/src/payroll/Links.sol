@@ -43,8 +43,7 @@ abstract contract Links is Revivals {
             bool isHired = _workers[account].salaries != 0;
             require(isKeyless && isHired && key != address(0), NotLinkable(account));
             if (link.claimedAt != 0) continue;
-            // forge-lint: disable-next-line(unsafe-typecast)
-            (link.key, link.salt, link.mark) = (key, links[i].salt, uint56(Restores.mark()));
+            (link.key, link.salt, link.era) = (key, links[i].salt, _era());
             emit LinkSet(account, key);
         }
     }
@@ -92,9 +91,15 @@ abstract contract Links is Revivals {
         }
     }
 
-    /// @dev A restore of the ledger voids it, since a lost block may have replaced or claimed it.
     function _isOpen(Link storage link) private view returns (bool) {
-        return link.key != address(0) && link.claimedAt == 0 && link.mark == Restores.mark();
+        return link.key != address(0) && link.claimedAt == 0 && link.era == _era();
+    }
+
+    /// @dev A change of the firm's keys voids every link, since whoever leaves may know them. So does
+    /// a restore of the ledger, since a lost block may have replaced or claimed one.
+    function _era() private view returns (uint56) {
+        // forge-lint: disable-next-line(unsafe-typecast)
+        return uint56(Restores.mark()) + _keyChanges[address(this)];
     }
 
     function _keyless(bytes32 seed) private view returns (address) {

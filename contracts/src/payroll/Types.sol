@@ -266,10 +266,10 @@ enum Holder {
 /// @notice What lets a worker who was hired without a key name one. See `Links`.
 struct Link {
     address key;
-    /// @dev With this and the firm's secret, the firm's reader can work the link out again.
+    /// @dev With this, the employer can work the link out again.
     bytes5 salt;
-    /// @dev `Restores.mark` when it was set.
-    uint56 mark;
+    /// @dev It can be claimed only in the one in which it was set.
+    uint56 era;
     /// @dev In Unix seconds, or 0.
     uint40 claimedAt;
 }

@@ -108,6 +108,14 @@ contract FirmLinksTest is BackedOffice {
         vm.assertEq(worker.owner, phone);
     }
 
+    function test_whoeverLeavesTheFirmKnowsOnlyVoidLinks() public {
+        vm.prank(BOSS);
+        firm.nameSpare(OUTSIDER, false);
+        vm.prank(OUTSIDER);
+        firm.takeOver(BOSS, OUTSIDER);
+        _fails(BOSS, _claiming(LINK_KEY, BOSS), Links.WrongLink.selector);
+    }
+
     function test_aPaymentCostsNoMoreAfterTheClaim() public {
         _pay(0, cy, 0);
         _fund();

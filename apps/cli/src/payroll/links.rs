@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Args;
 use serde_json::json;
-use veilpay_payroll_client::{Enrolment, Error, Firm, Host, Job, Link, LinkStatus};
+use veilpay_payroll_client::{Enrolment, Error, Firm, Host, Job, Link, LinkStatus, Worker};
 
 use super::{
     office::Office,
@@ -70,12 +70,18 @@ fn pages(text: &str) -> Result<String, &'static str> {
 impl Office<'_> {
     pub async fn links(&self, LinksArgs { pages, all, .. }: &LinksArgs) -> Result<()> {
         self.host.wait_for_earlier().await?;
-        let mut found = self.employer.enrolments(pages.as_deref().unwrap_or_default()).await?;
+        let mut found = self.employer.enrolments(pages.as_deref()).await?;
         found.retain(|it| *all || it.status != LinkStatus::Claimed);
         let count = |status| found.iter().filter(|it| it.status == status).count();
         for (stale, why) in [
-            (count(LinkStatus::FormerKey), "are known only to the firm's former key, which can claim them"),
-            (count(LinkStatus::Void), "are void, since the ledger was restored"),
+            (
+                count(LinkStatus::Unknown),
+                "were made on the page, or by another signer, and cannot be shown here",
+            ),
+            (
+                count(LinkStatus::Void),
+                "are void, since the firm's keys have changed or the ledger was restored",
+            ),
         ] {
             if stale != 0 {
                 self.output.warn(format!(
@@ -111,7 +117,7 @@ impl Office<'_> {
             workers.push(self.find(worker).await?);
         }
         if args.unclaimed {
-            let all = self.employer.enrolments("").await?.into_iter();
+            let all = self.employer.enrolments(None).await?.into_iter();
             workers.extend(all.filter(|it| it.status != LinkStatus::Claimed).map(|it| it.worker));
         }
         let job = self.employer.plan_new_links(&workers).await.map_err(|error| match error {
@@ -149,6 +155,13 @@ pub async fn claim(ClaimArgs { link, payer, mut party }: ClaimArgs, output: Outp
         name_employer(employer, output);
         host.wait_for_earlier().await?;
         link.claim(&firm, party.identity()?.address()).await?;
+        let names = Worker::open(firm, link.account).await?.names().await.unwrap_or_default();
+        if !names.worker.is_empty() {
+            output.progress(format!(
+                "{:?} knows you as {:?}. If that is not you, tell them at once",
+                names.firm, names.worker
+            ));
+        }
         let done = format!(
             "This pay now goes to {}. `veilpay payslip --payroll {}` opens it. Name a spare key with `veilpay recovery set`.",
             Host::actor(host),

@@ -1,7 +1,7 @@
 //! Hiring workers who have no address, and giving each a [`Link`].
 //!
-//! Every link follows from a signature of the firm's reader. So nothing is kept, and an export can be made again at any
-//! time. A second approver cannot make that signature, and neither can the reader who comes after a change of keys.
+//! Every link follows from a secret of the employer's own. So nothing is kept, and an export can be made again at any
+//! time. A link can take a worker's pay, and so neither the firm's reader nor a second approver can work one out.
 
 use std::collections::BTreeMap;
 
@@ -21,7 +21,6 @@ use crate::{
     abi::{Contract, Links},
     link::{Stored, keyless},
     message::PayrollKey,
-    reader_secret,
     secret::Secret,
 };
 
@@ -35,7 +34,7 @@ pub struct Enrolment {
     pub number: String,
     pub is_employed: bool,
     pub status: LinkStatus,
-    /// Only while it is open.
+    /// Only while it is open, and if links were asked for.
     pub link: Option<String>,
     #[ts(as = "Option<String>")]
     pub claimed_at: Option<Timestamp>,
@@ -47,9 +46,9 @@ pub struct Enrolment {
 pub enum LinkStatus {
     /// It can be claimed.
     Open,
-    /// It can be claimed, but only the firm's former reader knows it.
-    FormerKey,
-    /// The ledger was restored, so it must be replaced.
+    /// It can be claimed, but follows from another secret, such as that of a wallet's other signer.
+    Unknown,
+    /// The firm's keys have changed, or the ledger was restored, so it must be replaced.
     Void,
     /// For good.
     Claimed,
@@ -122,22 +121,23 @@ impl<H: Host> Employer<H> {
         Ok((sheet.under(&accounts), Some(linker)))
     }
 
-    /// All who were hired without an address, with links to the pages at `pages`.
-    pub async fn enrolments(&self, pages: &str) -> Result<Vec<Enrolment>, Error> {
+    /// All who were hired without an address, with their links if it is given where the `pages` are.
+    pub async fn enrolments(&self, pages: Option<&str>) -> Result<Vec<Enrolment>, Error> {
         self.refuse_approver().await?;
-        let (staff, linker) = futures::try_join!(self.staff(), self.linker())?;
+        let linker = if pages.is_some() { Some(self.linker().await?) } else { None };
+        let staff = self.staff().await?;
         let stored = self.firm.links(&Vec::from_iter(staff.iter().map(|it| it.worker))).await?;
         let enrolment = |(member, stored): (StaffMember, Stored)| {
             let StaffMember { worker, name, number, is_employed, .. } = member;
-            let link = Some(linker.link(worker, stored.link.salt));
+            let link = linker.as_ref().map(|it| it.link(worker, stored.link.salt));
             let link = link.filter(|it| stored.is_open && it.key() == stored.link.key);
-            let status = match (stored.claimed_at(), link) {
-                (Some(_), _) => LinkStatus::Claimed,
-                (None, Some(_)) => LinkStatus::Open,
-                (None, None) if stored.is_open => LinkStatus::FormerKey,
-                (None, None) => LinkStatus::Void,
+            let (link, claimed_at) = (link.zip(pages).map(|(it, pages)| it.url(pages)), stored.claimed_at());
+            let status = match claimed_at {
+                Some(_) => LinkStatus::Claimed,
+                None if !stored.is_open => LinkStatus::Void,
+                None if pages.is_some() && link.is_none() => LinkStatus::Unknown,
+                None => LinkStatus::Open,
             };
-            let (link, claimed_at) = (link.map(|it| it.url(pages)), stored.claimed_at());
             Enrolment { worker, name, number, is_employed, status, link, claimed_at }
         };
         Ok(staff.into_iter().zip(stored).filter(|(_, it)| it.exists()).map(enrolment).collect())
@@ -210,15 +210,20 @@ impl<H: Host> Employer<H> {
 
     async fn linker(&self) -> Result<Linker, Error> {
         let (host, firm, summary) = (&self.firm.host, self.firm.address(), self.firm.summary().await?);
-        let purpose = "Make the links with which this firm's workers claim their pay.".into();
+        let purpose = "Make the links that can claim my new workers' pay. Sign this only on a payroll page that you trust.".into();
         let message = Message::new(&host.network(), firm, &PayrollKey { purpose });
         // A dry run signs nothing, and hires nobody.
         let material = match host.only_reads() {
             true => host.random(),
-            false => reader_secret(&host.sign(summary.officers.reader, &message).await?),
+            false => host.secret_of(&message).await?,
         };
         let salt = FixedBytes::from_slice(&keccak256(summary.termsVersion.to_be_bytes())[..5]);
-        Ok(Linker { firm, secret: Secret::derive(material.as_slice()), salt, seeds: BTreeMap::new() })
+        Ok(Linker {
+            firm,
+            secret: Secret::derive(&[material.as_slice(), firm.as_slice()].concat()),
+            salt,
+            seeds: BTreeMap::new(),
+        })
     }
 }
 

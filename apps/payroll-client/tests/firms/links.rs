@@ -20,7 +20,7 @@ async fn hiring(desk: &Desk, file: &str) -> Job {
 }
 
 async fn enrolments(desk: &Desk) -> Vec<Enrolment> {
-    desk.employer().await.enrolments(PAGES).await.unwrap()
+    desk.employer().await.enrolments(Some(PAGES)).await.unwrap()
 }
 
 async fn links<const N: usize>(desk: &Desk) -> [Link; N] {
@@ -157,7 +157,7 @@ fn a_replacement_that_a_claim_overtakes_never_passes_for_done() {
 }
 
 #[test]
-fn links_are_replaced_after_a_change_of_keys_or_a_restore() {
+fn a_change_of_keys_or_a_restore_voids_every_link_until_it_is_replaced() {
     block_on(async {
         let (mut desk, old) = hired(Setup::PLAIN).await;
         let replace = async |desk: &Desk| {
@@ -166,7 +166,8 @@ fn links_are_replaced_after_a_change_of_keys_or_a_restore() {
         };
         desk.must(desk.handover("heir", None).await).await;
         desk.boss = "heir";
-        assert_eq!(statuses(&desk).await, [LinkStatus::FormerKey; 2]);
+        assert_eq!(statuses(&desk).await, [LinkStatus::Void; 2]);
+        assert!(matches!(claim(&desk, old[0], &desk.party("boss")).await, Err(Error::LinkVoid)));
         let second = replace(&desk).await;
         desk.world.mark_restore();
         assert_eq!(statuses(&desk).await, [LinkStatus::Void; 2]);
@@ -177,6 +178,19 @@ fn links_are_replaced_after_a_change_of_keys_or_a_restore() {
             assert!(matches!(claim(&desk, void, &phone).await, Err(Error::LinkVoid)));
         }
         assert!(claim(&desk, third, &phone).await.unwrap());
+    })
+}
+
+#[test]
+fn the_firms_reader_sees_who_has_not_claimed_and_can_work_out_no_link() {
+    block_on(async {
+        let (desk, _) = hired(Setup::PLAIN).await;
+        let reader = Employer::new(desk.firm(&desk.party("boss").with_only_its_reader()).await);
+        let seen = reader.enrolments(Some(PAGES)).await.unwrap();
+        assert_eq!(
+            Vec::from_iter(seen.iter().map(|it| (it.name.as_str(), it.status, it.link.is_some()))),
+            [("Cy Fir", LinkStatus::Unknown, false), ("Di Oak", LinkStatus::Unknown, false)]
+        );
     })
 }
 
@@ -238,7 +252,7 @@ fn a_roster_hires_by_link_and_its_approver_is_shown_that_but_gets_no_link() {
         assert_eq!(Vec::from_iter(has_link), [true, false]);
 
         desk.must(job).await;
-        assert!(matches!(cfo.enrolments(PAGES).await, Err(Error::NumbersAreSealed)));
+        assert!(matches!(cfo.enrolments(Some(PAGES)).await, Err(Error::NumbersAreSealed)));
         assert_eq!(
             employer.plan_roster(&sheet, RosterOptions::default()).await.unwrap().0.workers().len(),
             0

@@ -157,6 +157,12 @@ impl Party {
         Address::from_word(logs[0].topics()[1])
     }
 
+    /// Whoever has got hold of its signature at sign-in.
+    pub fn with_only_its_reader(self) -> Self {
+        let secret = reader_secret(self.keys[0].sign(Message::sign_in(&self.network()).digest).0.as_slice());
+        Self { keys: Rc::new([(); 2].map(|()| Identity::from_secret(&secret.0).unwrap())), ..self }
+    }
+
     pub fn calls(&self) -> usize {
         self.fate.calls.get()
     }
