@@ -22,8 +22,8 @@ pub(crate) enum Request {
     Staff(()),
     PresentStaff(()),
     Terms(#[ts(as = "Vec<Hex>")] Vec<Address>),
-    /// With links to the pages at this address.
-    Enrolments(String),
+    /// With their links, if it has the address of the pages.
+    Enrolments(Option<String>),
     PlanNewLinks(#[ts(as = "Vec<Hex>")] Vec<Address>),
     /// For this staff number.
     PlanFreshStart(String),
@@ -146,7 +146,7 @@ pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
             })))
         }
         Request::Terms(workers) => Answer::Terms(employer.terms(&workers).await?),
-        Request::Enrolments(pages) => Answer::Enrolments(employer.enrolments(&pages).await?),
+        Request::Enrolments(pages) => Answer::Enrolments(employer.enrolments(pages.as_deref()).await?),
         Request::PlanNewLinks(workers) => Answer::PlanNewLinks(employer.plan_new_links(&workers).await?),
         Request::PlanFreshStart(number) => Answer::PlanFreshStart(employer.plan_fresh_start(&number).await?),
         Request::Debt(worker) => Answer::Debt(employer.debt(worker).await?),

@@ -5,7 +5,8 @@ use std::cell::Cell;
 use alloy_primitives::{Address, B256, Bytes, Log};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use veilpay_payroll_client::{
-    Host, HostError, Message, Network, Opened, Opening, Plaintext, Plaintexts, Progress, TxLog, check_version,
+    Host, HostError, Message, Network, Opened, Opening, Plaintext, Plaintexts, Progress, TxLog,
+    check_version, reader_secret,
 };
 use wasm_bindgen::prelude::*;
 
@@ -171,6 +172,11 @@ impl Host for Page {
 
     async fn sign(&self, signer: Address, message: &Message) -> Result<Bytes, HostError> {
         self.later("sign", (signer, &message.typed_data)).await
+    }
+
+    async fn secret_of(&self, message: &Message) -> Result<B256, HostError> {
+        let secret: Bytes = self.later("secretOf", [&message.typed_data]).await?;
+        Ok(reader_secret(&secret))
     }
 
     async fn encrypt(&self, app: Address, values: Vec<Plaintext>) -> Result<Vec<Bytes>, HostError> {

@@ -5,7 +5,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::from_str;
 use ts_rs::TS;
-use veilpay_payroll_client::{Error, Firm, PayPeriod, Payslip, Worker, abi::Contract};
+use veilpay_payroll_client::{Error, Firm, Names, PayPeriod, Payslip, Worker, abi::Contract};
 use veilpay_payroll_rules::{Cents, Hex, Micros};
 use wasm_bindgen::prelude::*;
 
@@ -17,6 +17,7 @@ use crate::{Json, firm::given, host::Page, json};
 pub(crate) enum Request {
     /// Nothing, if the visitor was never hired.
     Record(()),
+    Names(()),
     Postings(usize),
     Payslip {
         #[ts(as = "Hex")]
@@ -49,6 +50,7 @@ pub(crate) enum Request {
 #[ts(rename = "WorkerAnswer")]
 pub(crate) enum Answer {
     Record(Option<WorkerRecord>),
+    Names(Names),
     Postings(Vec<Posting>),
     Payslip(Box<Payslip>),
     Headroom(Headroom),
@@ -134,6 +136,7 @@ pub async fn as_worker(page: Page, firm: String, request: String, hired_as: Opti
                 paid_at,
             }))
         }
+        Request::Names(()) => Answer::Names(worker.names().await?),
         Request::Postings(count) => {
             let postings = worker.postings(count).await?;
             let runs = try_join_all(postings.iter().map(|it| firm.run_of(it))).await?;

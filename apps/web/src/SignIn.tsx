@@ -1,8 +1,10 @@
 import type { ComponentChildren, ComponentType } from 'preact'
 import { useEffect, useState } from 'preact/hooks'
+import { type Address, isAddress } from 'viem'
 import { forgetReader } from './firm/keptReader.ts'
 import type { CreateProps } from './firm/office/CreateCard.tsx'
 import { parseAddress, shortHex } from './format.ts'
+import { forgetKey } from './keys/ownKey.ts'
 import { recall, remember } from './reload.ts'
 import { type Session, sampleSession, walletSession } from './session.ts'
 import type { SampleAccount, Site } from './site.ts'
@@ -12,28 +14,57 @@ import { mayLeave } from './ui/leaving.ts'
 import { Avatar, Card, Failure } from './ui/parts.tsx'
 import { isConnected, type Wallet, watchWallets } from './wallets.ts'
 
+/** What another way to sign in needs. */
+export type Door = {
+  site: Site
+  /** The one that the page's address names. */
+  linkedFirm?: Address
+  /** That, or the one that was typed. It throws if there is none. */
+  firm: () => Address
+  enter: (open: () => Promise<Session>) => void
+  isBusy: boolean
+  error: unknown
+}
+
 type Props = {
   site: Site
   title: string
   accounts: SampleAccount[]
   /** A way to create a firm, which is then signed in to. */
   Create?: ComponentType<CreateProps>
+  /** Nobody is asked for the firm if it is given. */
+  firm?: Address
+  /** Puts other ways to sign in around the `usual` ones. */
+  around?: (door: Door, usual: ComponentChildren) => ComponentChildren
   children: (session: Session) => ComponentChildren
 }
 
 const FORGET =
   'This browser keeps a key that reads your figures, so whoever uses it next could read them. Delete that key, and sign out? Your next sign-in names a new one.'
+const FORGET_OWN_KEY =
+  'This browser keeps the key to your pay. Delete it, and sign out? Only your 12 words can then bring it back.'
 
 /** Shows `children` once somebody has signed in. Signing out drops all that was decrypted. */
-export function SignIn({ site, title, accounts, Create, children }: Props) {
+export function SignIn({
+  site,
+  title,
+  accounts,
+  Create,
+  firm: givenFirm,
+  around,
+  children,
+}: Props) {
   const signIn = useTask<{ session: Session; wallet?: Wallet } | undefined>()
   const { session, wallet } = signIn.result ?? {}
   const [wallets, setWallets] = useState<Wallet[]>([])
   useEffect(() => watchWallets(setWallets), [])
   const { sample } = site
   // An employer can send its workers a link that names the firm.
-  const linkedFirm = new URLSearchParams(location.search).get('firm')
+  const linkedFirm = givenFirm ?? new URLSearchParams(location.search).get('firm')
   const [firm, setFirm] = useState(linkedFirm ?? site.sample?.payroll ?? '')
+
+  const [isByDoor, setIsByDoor] = useState(false)
+  const chosenFirm = () => parseAddress(firm, "the address of the firm's payroll contract")
 
   const enter = (open: () => Promise<Session | undefined>, wallet?: Wallet) =>
     signIn.start(async () => {
@@ -48,11 +79,11 @@ export function SignIn({ site, title, accounts, Create, children }: Props) {
     remember(title)
     signIn.reset()
   }
-  const forget = async ({ address, ledger, reader }: Session) => {
+  const forget = async ({ address, ledger, reader, ownKey }: Session) => {
     const gas = reader && (await ledger.getBalance(reader).catch(() => undefined))
     const loss = gas ? ' Gas that you have not returned under Settings stays with that key.' : ''
-    if (!confirm(`${FORGET}${loss}`)) return
-    await forgetReader(site, address)
+    if (!confirm(ownKey ? FORGET_OWN_KEY : `${FORGET}${loss}`)) return
+    await (ownKey ? forgetKey : forgetReader)(site, address)
     signOut()
   }
 
@@ -102,7 +133,7 @@ export function SignIn({ site, title, accounts, Create, children }: Props) {
             <button type="button" class="quiet" onClick={() => mayLeave() && signOut()}>
               Sign out
             </button>
-            {session.reader && (
+            {(session.reader || session.ownKey?.keptBy === 'browser') && (
               <button type="button" class="quiet" onClick={() => mayLeave() && forget(session)}>
                 Forget this browser
               </button>
@@ -120,30 +151,40 @@ export function SignIn({ site, title, accounts, Create, children }: Props) {
     )
   }
 
-  const connect = (wallet?: Wallet) =>
+  const connect = (wallet?: Wallet) => {
+    setIsByDoor(false)
     enter(async () => {
       if (!wallet) throw new Error('This browser has no wallet. Install one, then reload.')
-      return walletSession(
-        site,
-        parseAddress(firm, "the address of the firm's payroll contract"),
-        wallet,
-      )
+      return walletSession(site, chosenFirm(), wallet)
     }, wallet)
+  }
+  const door: Door = {
+    site,
+    linkedFirm: linkedFirm && isAddress(linkedFirm) ? linkedFirm : undefined,
+    firm: chosenFirm,
+    enter(open) {
+      setIsByDoor(true)
+      enter(open)
+    },
+    isBusy: signIn.busy,
+    error: isByDoor && signIn.error,
+  }
 
-  return (
-    <div class="stack narrow">
-      <h1>{title}</h1>
+  const usual = (
+    <>
       <Card title="Use your wallet">
-        <label class="stack tight muted">
-          The firm's payroll contract
-          <input
-            class="hex"
-            value={firm}
-            placeholder="0x…"
-            spellcheck={false}
-            onInput={(event) => setFirm(event.currentTarget.value.trim())}
-          />
-        </label>
+        {!givenFirm && (
+          <label class="stack tight muted">
+            The firm's payroll contract
+            <input
+              class="hex"
+              value={firm}
+              placeholder="0x…"
+              spellcheck={false}
+              onInput={(event) => setFirm(event.currentTarget.value.trim())}
+            />
+          </label>
+        )}
         {(wallets.length > 0 ? wallets : [undefined]).map((wallet) => (
           <button
             key={wallet?.id}
@@ -155,7 +196,7 @@ export function SignIn({ site, title, accounts, Create, children }: Props) {
             Connect {wallet?.name ?? 'a wallet'}
           </button>
         ))}
-        <Failure error={signIn.error} />
+        <Failure error={!isByDoor && signIn.error} />
       </Card>
       {Create && (
         <Create
@@ -167,7 +208,7 @@ export function SignIn({ site, title, accounts, Create, children }: Props) {
           }}
         />
       )}
-      {sample && (
+      {sample && accounts.length > 0 && (
         <Card title="Or try a sample account">
           <ul class="list">
             {accounts.map((account) => (
@@ -189,6 +230,12 @@ export function SignIn({ site, title, accounts, Create, children }: Props) {
           </ul>
         </Card>
       )}
+    </>
+  )
+  return (
+    <div class="stack narrow">
+      <h1>{title}</h1>
+      {around ? around(door, usual) : usual}
     </div>
   )
 }

@@ -204,14 +204,14 @@ texts: Array<[string, string]>, };
  */
 export type EmployerAnswer = { "name": string } | { "staff": Array<StaffMember> } | { "present_staff": Array<[StaffMember, [Cents, Cents | null], Raise | null]> } | { "terms": Array<[Cents, Cents | null]> } | { "enrolments": Array<Enrolment> } | { "plan_new_links": Job } | { "plan_fresh_start": Job } | { "debt": Micros | null } | { "treasury": Funds } | { "totals": Totals } | { "register": Array<RegisterLine> } | { "reversed": Array<RegisterLine> } | { "years": Array<YearLine> } | { "history": History } | { "outsiders": Array<Hex> } | { "cost": Cost } | { "release": null } | { "show_withdrawal": null } | { "call_off": null } | { "status": ProposalStatus } | { "cancel": Cancellation } | { "deposit_reference": [string, Array<Hex>] } | { "take_deposits": boolean } | { "name_spare": Hex | null } | { "agree_to_spare": null } | { "take_over": null } | { "revoke": boolean } | { "apply": Applied } | { "describe": Described } | { "countersign": ProposalFile } | { "finish": Applied } | { "consent": Hex };
 
-export type EmployerRequest = { "name": null } | { "staff": null } | { "present_staff": null } | { "terms": Array<Hex> } | { "enrolments": string } | { "plan_new_links": Array<Hex> } | { "plan_fresh_start": string } | { "debt": Hex } | { "treasury": null } | { "totals": number } | { "register": PayPeriod } | { "reversed": PayPeriod } | { "years": number } | { "history": string } | { "outsiders": null } | { "cost": Due } | { "release": Due } | { "show_withdrawal": null } | { "call_off": Waiting } | { "status": ProposalFile } | { "cancel": ProposalFile } | { "deposit_reference": [Cents, string] } | { "take_deposits": null } | { "name_spare": { spare: Hex | null, tokens_follow: boolean, } } | { "agree_to_spare": Hex } | { "take_over": { reader: Hex, } } | { "revoke": Hex } | { "apply": [Order, number | null, Array<Check>] } | { "describe": [string, Hex | null] } | { "countersign": [ProposalFile, Hex] } | { "finish": ProposalFile } | { "consent": [Hex, Hex | null, Hex] };
+export type EmployerRequest = { "name": null } | { "staff": null } | { "present_staff": null } | { "terms": Array<Hex> } | { "enrolments": string | null } | { "plan_new_links": Array<Hex> } | { "plan_fresh_start": string } | { "debt": Hex } | { "treasury": null } | { "totals": number } | { "register": PayPeriod } | { "reversed": PayPeriod } | { "years": number } | { "history": string } | { "outsiders": null } | { "cost": Due } | { "release": Due } | { "show_withdrawal": null } | { "call_off": Waiting } | { "status": ProposalFile } | { "cancel": ProposalFile } | { "deposit_reference": [Cents, string] } | { "take_deposits": null } | { "name_spare": { spare: Hex | null, tokens_follow: boolean, } } | { "agree_to_spare": Hex } | { "take_over": { reader: Hex, } } | { "revoke": Hex } | { "apply": [Order, number | null, Array<Check>] } | { "describe": [string, Hex | null] } | { "countersign": [ProposalFile, Hex] } | { "finish": ProposalFile } | { "consent": [Hex, Hex | null, Hex] };
 
 /**
  * A worker who was hired without an address.
  */
 export type Enrolment = { worker: Hex, name: string, number: string, is_employed: boolean, status: LinkStatus,
 /**
- * Only while it is open.
+ * Only while it is open, and if links were asked for.
  */
 link: string | null, claimed_at: string | null, };
 
@@ -482,7 +482,7 @@ repaid: Micros, net: Micros, };
 /**
  * What has become of a worker's link.
  */
-export type LinkStatus = "open" | "former_key" | "void" | "claimed";
+export type LinkStatus = "open" | "unknown" | "void" | "claimed";
 
 /**
  * What comes out: cents times basis points, so that nothing was rounded.
@@ -1139,7 +1139,7 @@ export type Work = { adds: number, muls: number, inputs: number, };
 /**
  * Each has the name of its request.
  */
-export type WorkerAnswer = { "record": WorkerRecord | null } | { "postings": Array<Posting> } | { "payslip": Payslip } | { "headroom": Headroom } | { "owed": Micros | null } | { "uncollected": Micros } | { "collect": Micros } | { "advance": boolean } | { "name_spare": null } | { "recover": Array<Hex> };
+export type WorkerAnswer = { "record": WorkerRecord | null } | { "names": Names } | { "postings": Array<Posting> } | { "payslip": Payslip } | { "headroom": Headroom } | { "owed": Micros | null } | { "uncollected": Micros } | { "collect": Micros } | { "advance": boolean } | { "name_spare": null } | { "recover": Array<Hex> };
 
 export type WorkerRecord = {
 /**
@@ -1151,7 +1151,7 @@ account: Hex, owner: Hex, reader: Hex, recovery: Hex | null, is_employed: boolea
  */
 share_owed: number, credit_version: number, paid_at: number, };
 
-export type WorkerRequest = { "record": null } | { "postings": number } | { "payslip": { net: Hex, is_reversal: boolean, } } | { "headroom": null } | { "owed": null } | { "uncollected": null } | { "collect": null } | { "advance": [Cents, string] } | { "name_spare": { spare: Hex | null, tokens_follow: boolean | null, } } | { "recover": { lost: Hex, reader: Hex, are_lost: boolean, } };
+export type WorkerRequest = { "record": null } | { "names": null } | { "postings": number } | { "payslip": { net: Hex, is_reversal: boolean, } } | { "headroom": null } | { "owed": null } | { "uncollected": null } | { "collect": null } | { "advance": [Cents, string] } | { "name_spare": { spare: Hex | null, tokens_follow: boolean | null, } } | { "recover": { lost: Hex, reader: Hex, are_lost: boolean, } };
 
 /**
  * One worker's year before any repayment.

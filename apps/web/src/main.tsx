@@ -4,7 +4,7 @@ import { EmployerPage } from './EmployerPage.tsx'
 import { NetworkPage } from './network/NetworkPage.tsx'
 import { loadSite, type Site } from './site.ts'
 import { Failure } from './ui/parts.tsx'
-import { WorkerPage } from './WorkerPage.tsx'
+import { CLAIM_PATH, WorkerPage } from './WorkerPage.tsx'
 import './styles/base.css'
 import './styles/parts.css'
 import './styles/pages.css'
@@ -59,7 +59,7 @@ function Home({ site: { network } }: { site: Site }) {
 function App({ site }: { site: Site }) {
   const [hash, setHash] = useState(location.hash)
   useEffect(() => addEventListener('hashchange', () => setHash(location.hash)), [])
-  const page = PAGES.find(({ path }) => hash.startsWith(path))
+  const page = PAGES.find(({ path }) => hash.replace(CLAIM_PATH, '#/worker/').startsWith(path))
   // A page that one signs in to lives on out of sight, so that a look at another stops no pay run.
   const [visited] = useState(new Set<(typeof PAGES)[number]>())
   if (page) visited.add(page)

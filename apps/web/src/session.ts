@@ -1,4 +1,4 @@
-/** Who is using the page: a browser wallet, or a sample account whose key stays in memory. */
+/** Who is using the page: a browser wallet, a key that the page has made, or a sample account whose key stays in memory. */
 
 import { ledgerTransport, veilActions, workerEngine } from '@veilpay/sdk'
 import {
@@ -10,11 +10,14 @@ import {
   type EstimateGasParameters,
   type LocalAccount,
   type Transport,
+  zeroAddress,
 } from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
 import { estimateGas } from 'viem/actions'
 import { hasCode } from './firm/accounts.ts'
 import { keptReader } from './firm/keptReader.ts'
+import type { OwnKey } from './keys/ownKey.ts'
+import { accountOf } from './keys/words.ts'
 import { type GenuinePayroll, verifyPayroll } from './payroll/genuine.ts'
 import type { SampleAccount, Site } from './site.ts'
 import { connect, type Wallet } from './wallets.ts'
@@ -22,8 +25,8 @@ import { connect, type Wallet } from './wallets.ts'
 /** Somebody with a wallet, at no firm yet. */
 export type Visitor = ReturnType<typeof createVisitor>
 
-/** `firm` is the address of `payroll`. */
-export type Session = Visitor & { payroll: GenuinePayroll; firm: Address }
+/** `firm` is the address of `payroll`. Only a worker without a wallet has `ownKey`. */
+export type Session = Visitor & { payroll: GenuinePayroll; firm: Address; ownKey?: OwnKey }
 
 const engine = workerEngine(
   () => new Worker(new URL('./cipher-thread.ts', import.meta.url), { type: 'module' }),
@@ -56,14 +59,21 @@ function createVisitor(site: Site, account: Account, transport: Transport, reade
   }
 }
 
-export async function sampleSession(
-  site: Site,
-  firm: Address,
-  { key }: SampleAccount,
-): Promise<Session> {
+/** Somebody who has not signed in, and only reads what is public. */
+export const passerBy = (site: Site): Visitor =>
+  createVisitor(site, { type: 'json-rpc', address: zeroAddress }, ledgerTransport(site.network))
+
+async function localSession(site: Site, firm: Address, account: LocalAccount): Promise<Session> {
   const payroll = await verifyPayroll(site, firm)
-  const visitor = createVisitor(site, privateKeyToAccount(key), ledgerTransport(site.network))
+  const visitor = createVisitor(site, account, ledgerTransport(site.network))
   return { ...visitor, payroll, firm: payroll.address }
+}
+
+export const sampleSession = (site: Site, firm: Address, { key }: SampleAccount) =>
+  localSession(site, firm, privateKeyToAccount(key))
+
+export async function ownKeySession(site: Site, firm: Address, ownKey: OwnKey): Promise<Session> {
+  return { ...(await localSession(site, firm, accountOf(ownKey.seed))), ownKey }
 }
 
 /** With an `address` that the wallet offers already, its user is asked nothing. */

@@ -6,7 +6,8 @@ import { privateKeyToAccount } from 'viem/accounts'
 import * as wasm from '../../wasm/module.js'
 import { pausesWhileMoving } from '../payroll/contract.ts'
 import { type Layout, loadRules, type Problem, problemsOf, sentence } from '../payroll/rules.ts'
-import type { Session, Visitor } from '../session.ts'
+import { passerBy, type Session, type Visitor } from '../session.ts'
+import type { Site } from '../site.ts'
 import { hostOf, type Keys, type Predecessor, type Watch } from './host.ts'
 import { Opener } from './opener.ts'
 import { callAt } from './refusals.ts'
@@ -68,6 +69,15 @@ export const asWorker = (session: Session, hiredAs?: Address) =>
     session.firm,
     ['advance', 'collect', 'uncollected', 'name_spare', 'recover', 'payslip'],
   )
+
+export const lookAtLink = (site: Site, link: string) =>
+  answer<rust.Invitation>(() => wasm.look_at_link(hostOf(keysOf(passerBy(site))), link))
+
+export const claimLink = (visitor: Visitor, link: string, watch: Watch) =>
+  answer<boolean>(async () => {
+    const host = hostOf({ ...keysOf(visitor), isRelayed: await needsRelayer(visitor) }, watch)
+    return wasm.claim_link(host, link, (visitor.reader ?? visitor).address)
+  })
 
 /** For an officer who reads only requests, and signs. */
 export const asSigner = (visitor: Visitor & { firm: Address }) =>

@@ -28,6 +28,7 @@ import {
   toHex,
 } from 'viem'
 import { explain } from '../explain.ts'
+import { askForLinkWords } from '../keys/linkWords.ts'
 import {
   AMOUNT_LIMBS,
   finalReceipt,
@@ -83,6 +84,9 @@ export type Predecessor = {
 }
 
 const CODES_AT_ONCE = 500
+
+/** By message. They are in memory until their visitor signs out, so that a wallet is asked once. */
+const secrets = new WeakMap<Visitor, Map<string, Hex>>()
 
 function replyTo(error: unknown) {
   if (error instanceof UnknownOutcomeError) return { unknown: reasonOf(error.cause) }
@@ -242,6 +246,16 @@ export function hostOf(keys: Keys, watch: Watch = {}) {
       // Some wallets end a key's signature in 0 or 1, where contracts expect 27 or 28. A contract's own may mean that.
       const isBare = /^0x.{128}0[01]$/.test(signature) && !(await hasCode(visitor, signer))
       return isBare ? serializeSignature(parseSignature(signature)) : signature
+    },
+    async secretOf(message: TypedDataDefinition) {
+      const [known, id] = [secrets.get(visitor) ?? new Map<string, Hex>(), toJson(message)]
+      const secret =
+        known.get(id) ??
+        (visitor.reader
+          ? askForLinkWords()
+          : await wallet.signTypedData({ ...message, account: wallet.account }))
+      secrets.set(visitor, known.set(id, secret))
+      return secret
     },
     async encrypt(app: Address, values: [string, number, Address, Hex][]) {
       errand.stop.throwIfAborted()

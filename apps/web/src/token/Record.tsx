@@ -2,7 +2,7 @@
 
 import type { Token } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
-import { getAddress } from 'viem'
+import { getAddress, isAddressEqual } from 'viem'
 import type { Employee } from '../firm/relayer.ts'
 import { formatMicros } from '../format.ts'
 import type { Visitor } from '../session.ts'
@@ -52,7 +52,7 @@ export function Record({ visitor, token, payer, vault, version }: Props) {
     const words = [
       NOUNS[kind],
       micros !== undefined && `of ${formatMicros(micros)}`,
-      kind === TRANSFER && `to ${getAddress(to)}`,
+      (kind === TRANSFER || !isAddressEqual(to, visitor.address)) && `to ${getAddress(to)}`,
     ]
     return words.filter(Boolean).join(' ')
   }

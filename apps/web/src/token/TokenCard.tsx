@@ -25,7 +25,7 @@ import {
 } from './history.ts'
 import { letReaderOpen, type Movement, move, nextNumber, plainBalance } from './movements.ts'
 import { LINES_AT_ONCE, Record } from './Record.tsx'
-import { confirmedRecipient } from './recipient.ts'
+import { confirmedPayout, confirmedRecipient } from './recipient.ts'
 
 type Props = {
   visitor: Session
@@ -87,6 +87,8 @@ function Money({ visitor, payer, typedToken }: Omit<Props, 'address'> & { typedT
     token,
   ])
   const seen = looking.result
+  // Only a wallet with gas could move a plain balance on.
+  const paysOut = Boolean(visitor.ownKey)
   const hasChanged = seen && isOutdated(seen.holdings, now)
 
   const look = () =>
@@ -112,7 +114,7 @@ function Money({ visitor, payer, typedToken }: Omit<Props, 'address'> & { typedT
     moving.start(async (_, signal) => {
       const most = kind === 'wrap' ? await plainBalance(visitor, token, visitor.address) : balance
       const amount = amountOf(typedAmount, kind === 'wrap' ? plain : balance)
-      if (kind !== 'transfer' && recipient.trim())
+      if (kind !== 'transfer' && recipient.trim() && !(kind === 'unwrap' && paysOut))
         throw new Error(
           'That is only between your own balances. Empty the recipient, or press Send.',
         )
@@ -123,7 +125,9 @@ function Money({ visitor, payer, typedToken }: Omit<Props, 'address'> & { typedT
       const to =
         kind === 'transfer'
           ? await confirmedRecipient(visitor, { token, typed: recipient, amount, latest, vault })
-          : visitor.address
+          : kind === 'unwrap' && paysOut
+            ? confirmedPayout(visitor, recipient, amount)
+            : visitor.address
       const movement = { token, number, kind, amount, to, signal }
       const { wasDoneBefore, fee } = await move(visitor, movement, payer)
       setAmount('')
@@ -157,7 +161,9 @@ function Money({ visitor, payer, typedToken }: Omit<Props, 'address'> & { typedT
         </button>
       </div>
       {moving.busy && (
-        <p class="muted">Confirm each step in your wallet. This takes up to a minute…</p>
+        <p class="muted">
+          {!visitor.ownKey && 'Confirm each step in your wallet. '}This takes up to a minute…
+        </p>
       )}
       {seen && !moving.busy && (
         <>
@@ -172,21 +178,25 @@ function Money({ visitor, payer, typedToken }: Omit<Props, 'address'> & { typedT
             onInput={setAmount}
           />
           <TextField
-            label="Recipient, only for sending"
+            label={paysOut ? 'Recipient' : 'Recipient, only for sending'}
             placeholder="0x…"
             value={recipient}
             onInput={setRecipient}
           />
           <div class="row">
-            {(['transfer', 'unwrap', 'wrap'] as const).map((kind) => (
-              <button key={kind} type="button" onClick={() => start(kind, seen)}>
-                {VERBS[kind][0]}
-              </button>
-            ))}
+            {(['transfer', 'unwrap', 'wrap'] as const)
+              .filter((kind) => kind !== 'wrap' || !paysOut || seen.plain > 0n)
+              .map((kind) => (
+                <button key={kind} type="button" onClick={() => start(kind, seen)}>
+                  {VERBS[kind][0]}
+                </button>
+              ))}
           </div>
           <p class="muted">
-            Anyone can see whom you send to, but not how much. Withdrawing to your plain balance and
-            depositing from it show their amounts.
+            Anyone can see whom you send to, but not how much.{' '}
+            {paysOut
+              ? 'Withdraw pays the plain ERC-20 to a wallet or an exchange, and shows the amount.'
+              : 'Withdrawing to your plain balance and depositing from it show their amounts.'}
           </p>
         </>
       )}

@@ -36,9 +36,21 @@ export async function confirmedRecipient(visitor: Session, payment: Payment): Pr
       'That address is a contract, and has named no key that reads its tokens. If it is a wallet, have its owner press “Show balance” once.',
     )
   if (!confirm(questionOf(to, payment))) throw new Error('Nothing was sent now.')
-  // The SDK doubts an unused address that came without its checksum.
-  return payment.typed.trim() === to ? to : (to.toLowerCase() as Address)
+  return asTyped(to, payment.typed)
 }
+
+/** For a withdrawal, which pays the plain ERC-20. */
+export function confirmedPayout(visitor: Session, typed: string, amount: bigint): Address {
+  const to = parseAddress(typed.trim(), 'the address of your wallet or exchange as the recipient')
+  refuseSample(visitor, to)
+  const question = `Withdraw ${formatMicros(amount)} to ${to}? It must take this ERC-20, on this network. It cannot be taken back.`
+  if (!confirm(question)) throw new Error('Nothing was withdrawn now.')
+  return asTyped(to, typed)
+}
+
+/** The SDK doubts an unused address that came without its checksum. */
+const asTyped = (to: Address, typed: string) =>
+  typed.trim() === to ? to : (to.toLowerCase() as Address)
 
 async function isUnreadContract(visitor: Session, { address }: Token, account: Address) {
   if (!(await hasCode(visitor, account))) return false

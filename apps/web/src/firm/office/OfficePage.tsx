@@ -19,6 +19,7 @@ import { FinishCard } from './ApprovalCards.tsx'
 import type { Books, Visit } from './books.ts'
 import { HistoryCard } from './HistoryCard.tsx'
 import { ConsentCard, OfficersCard } from './KeyCards.tsx'
+import { LinksCard } from './LinksCard.tsx'
 import { MoneyCard } from './MoneyCard.tsx'
 import { OutsidersCard } from './OutsidersCard.tsx'
 import { OutsiderView } from './OutsiderView.tsx'
@@ -134,6 +135,7 @@ function OpenBooks({ office, ask, summary }: Pick<Books, 'office' | 'ask' | 'sum
           Staff: columns(
             <>
               <StaffCard {...books} />
+              <LinksCard {...books} />
               <RosterCard {...books} quota={quota} />
             </>,
             <StaffFileCards {...books} quota={quota} />,

@@ -18,7 +18,7 @@ const FIELDS: Field[] = [
 ]
 const WORDS = {
   label: 'Update the staff from a roster',
-  columns: 'staff numbers, and the salaries, dates and leavers. New staff need an address',
+  columns: 'staff numbers, and the salaries, dates and leavers. New staff need a name',
   action: 'Approve the roster',
   done: 'The staff are up to date.',
 }

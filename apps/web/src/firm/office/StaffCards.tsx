@@ -132,7 +132,7 @@ function Unveiled({ of, open, version }: VeiledProps) {
 
 const HIRING = {
   label: 'Hire from a file',
-  columns: 'the columns name, address, salary and optionally limit and a staff number',
+  columns: 'a name, a salary, a staff number or an address, and optionally a limit',
   action: 'Approve and hire',
   done: 'Everyone in the file is hired.',
 }

@@ -62,7 +62,7 @@ async function draw(ask: Account['ask'], dollars: string, version: number, how: 
   })
 }
 
-function Drawing({ ask, record }: Account) {
+function Drawing({ session, ask, record }: Account) {
   const credit = useTask<{ dollars: string; version: number }>()
   const advance = useTask<string>()
   const [text, setText] = useState('')
@@ -114,7 +114,9 @@ function Drawing({ ask, record }: Account) {
       </div>
       <p class="muted">Anyone can see that you took an advance, but not how much.</p>
       {advance.busy && (
-        <p class="muted">Confirm each step in your wallet. This takes up to a minute…</p>
+        <p class="muted">
+          {!session.ownKey && 'Confirm each step in your wallet. '}This takes up to a minute…
+        </p>
       )}
       {isOffered && !advance.busy && (
         <>

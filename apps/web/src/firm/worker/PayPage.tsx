@@ -2,6 +2,7 @@
 
 import { useMemo, useState } from 'preact/hooks'
 import { type Address, getAddress, isAddressEqual } from 'viem'
+import { WordsCard } from '../../keys/KeyCards.tsx'
 import type { Session } from '../../session.ts'
 import { POLL_MS } from '../../site.ts'
 import { TokenCard } from '../../token/TokenCard.tsx'
@@ -138,6 +139,7 @@ function Cards(account: Account) {
           <AdvanceCard {...account} />
           {!summary.token && <TokenCard visitor={session} />}
           <ReadersCard session={session} history={historyOf(account)} />
+          {session.ownKey && <WordsCard ownKey={session.ownKey} />}
           <RecoveryAddressCard {...account} />
         </div>
       </div>
