@@ -17,7 +17,7 @@ const input = {
   settings: {
     viaIR: true,
     evmVersion: 'cancun',
-    optimizer: { enabled: true, runs: 10, details: { yulDetails: { optimizerSteps: STEPS } } },
+    optimizer: { enabled: true, runs: 100, details: { yulDetails: { optimizerSteps: STEPS } } },
     metadata: { bytecodeHash: 'none', appendCBOR: false },
     outputSelection: Object.fromEntries(Object.entries(CONTRACTS).map(([path, name]) => [path, { [name]: wanted }])),
   },

@@ -19,51 +19,14 @@ pub(crate) mod first_release {
 }
 
 pub(crate) mod network {
+    pub use Executor::{
+        GrantedForever, ProgramRan, Table, TableRan, accessOfCall, appThatGrantedCall, namedSponsorOfCall,
+        tableOfCall,
+    };
+
+    alloy_sol_types::sol!(Executor, "../../contracts/artifacts/Executor.abi.json");
+
     alloy_sol_types::sol! {
-        struct Grantor {
-            address account;
-            bool hasQuota;
-        }
-
-        struct Access {
-            bool isAllowed;
-            bool isPermanent;
-            bool isPublic;
-            Grantor[] grantors;
-        }
-
-        struct Table {
-            bytes code;
-            uint8 rowSteps;
-            bytes shared;
-            bytes cells;
-            address[] accounts;
-            bytes[] notes;
-            bytes inputs;
-            address sender;
-            uint256 skipped;
-            bytes32 label;
-            uint256 kept;
-            uint256 marked;
-            uint256 rowGrants;
-            address reader;
-            uint256 readerGrants;
-        }
-
-        event TableRan(
-            bytes23 indexed id, address app, address sponsor, uint64 programId, uint64[] buildsOn, Grantor grantor,
-            bytes shapes, Table table
-        );
-        event GrantedForever(address indexed reader, address app, Grantor grantor, bytes32[] handles);
-        event ProgramRan(
-            address app, address sponsor, uint64 id, uint64[] buildsOn, bytes code, bytes operands, bytes[] inputs,
-            bytes results
-        );
-
-        function accessOf(address reader, bytes32[] handles, bytes32[][] grants) returns (Access);
-        function tableOf(bytes23 id) returns (address app, uint64 blockNumber, uint8 rows);
-        function namedSponsorOf(address app) returns (address);
-        function appThatGranted(address reader, bytes32[] list) returns (address);
         function checkSignatures(bytes32 handle, int256 value, bytes signatures);
         function codeOf(bytes32 name) returns (address);
         function originOf(address app) returns (address creator, bytes32 codeHash);

@@ -116,8 +116,8 @@ abstract contract Fundings is Requests, Treasury, Holds, Payees {
     }
 
     function _payWithdrawal() private {
+        if (_withdrawal.to == address(0)) return;
         Withdrawal memory withdrawal = _withdrawal;
-        if (withdrawal.to == address(0)) return;
         delete _withdrawal;
         _markDone(address(this), withdrawal.idempotencyKey);
         _record(MovementKind.Withdrawal, withdrawal.to, eint.wrap(0), withdrawal.amount);

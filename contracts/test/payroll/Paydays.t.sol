@@ -28,11 +28,11 @@ contract FirmPaydaysTest is BackedOffice {
     }
 
     function test_aPaymentAmongFiftyIsWithinItsBudget() public {
-        _assertPaydays(50, 79_500, 72_500);
+        _assertPaydays(50, 79_500, 70_000, 72_500);
     }
 
     function test_aPaymentAmongFiveIsWithinItsBudget() public {
-        _assertPaydays(5, 333_000, 288_000);
+        _assertPaydays(5, 332_000, 284_000, 287_000);
     }
 
     function test_collectingPayToSpendIsWithinItsBudget() public {
@@ -83,7 +83,7 @@ contract FirmPaydaysTest is BackedOffice {
     }
 
     /// @dev Later paydays differ by which workers get a mark.
-    function _assertPaydays(uint256 staff, uint256 first, uint256 later) private {
+    function _assertPaydays(uint256 staff, uint256 first, uint256 mean, uint256 later) private {
         for (uint256 i; i < staff; ++i) {
             _hire(vm.addr(1_000 + i), SALARY, 0);
         }
@@ -94,7 +94,7 @@ contract FirmPaydaysTest is BackedOffice {
             sum += gas;
             if (gas > worst) worst = gas;
         }
-        _report("a later one, on average", sum / 10);
+        vm.assertLe(_report("a later one, on average", sum / 10), mean);
         vm.assertLe(_report("at worst", worst), later);
         vm.assertLe(firstGas, first);
     }
