@@ -6,6 +6,6 @@
 
 **Cause.** Setting terms has steps however often it is prepared, so a spent proposal was replaced by a new one.
 
-**Fix.** If the proposal was sent whole, is for this very job, and all that it set still holds, the job is done. The same goes for the name, the rates and the payees.
+**Fix.** If the proposal was sent whole, is for this very job, and all that it set still holds, the job is done. The same goes for the name, the rates and the payees, and since `2a123bb6` for the sponsor, which had been missed.
 
-**Test.** `terms_that_their_proposal_has_set_are_done_while_they_hold`.
+**Test.** `terms_that_their_proposal_has_set_are_done_while_they_hold`, `a_sponsor_that_its_proposal_has_named_is_done_while_it_is_named`.

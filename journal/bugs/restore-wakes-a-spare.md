@@ -19,4 +19,19 @@ A worker's change of reader sends the present spare along unread. So only a chan
 
 What is left: an owner who is idle for 35 days after a restore cannot be told from one whose key is lost. In a firm without a token, a worker who only reads payslips is idle, and has only the warning.
 
+**Why no rule does better.** Nobody else has checked this argument yet. Take two histories with one backup, in which the owner has named the spare S.
+
+- In the first, the owner replaces S, the ledger is restored, and the owner stays idle.
+- In the second, the ledger is restored, and the owner has lost its key.
+
+After the restore both ledgers are equal byte for byte, the owner sends nothing in either, and S holds the same key and can send the same calls. So any contract lets S take over in both or in neither. If in neither, a restore ends the recovery of every lost key, which Y30 promises. Only the length of the wait is free.
+
+A rule can tell them apart only by something from outside the ledger:
+
+| What | Why it does not close the gap |
+|---|---|
+| A copy of the lost block | Whoever has one can restore from it, and nothing is lost. |
+| A signed revocation that the new spare or a gateway keeps, and sends again | It helps if its holder acts within the wait, as the owner can today. With that holder idle too, the two histories are equal again. |
+| The consent of the employer, or of the other officer | That party could then block a true spare for ever, and a lone employer has none. |
+
 **Test.** `Revivals.t.sol`, and `a_spare_from_before_only_announces_its_takeover_unless_its_owner_names_it_again`.
