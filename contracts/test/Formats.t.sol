@@ -1,8 +1,6 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {Entries, Entry} from "../src/lib/Entries.sol";
-import {Restores} from "../src/lib/Restores.sol";
 import {Header, RowProof, Tables} from "../src/lib/Tables.sol";
 import {vm} from "./support/Test.sol";
 
@@ -12,7 +10,6 @@ interface MoreJson {
         external
         pure
         returns (bytes32[] memory);
-    function mockCall(address, bytes calldata, bytes calldata) external;
 }
 
 /// @dev Stands where the vectors' executor does.
@@ -34,25 +31,6 @@ contract TableRules {
 contract FormatsTest {
     MoreJson private constant MORE = MoreJson(address(vm));
     string private json;
-
-    function test_anEntryHasItsHashAndLetsOnlyItsPresentKeysRead() public {
-        json = vm.readFile("../vectors/accounts.json");
-        Entry memory entry = abi.decode(vm.parseJsonBytes(json, ".encoded"), (Entry));
-        vm.assertEq(Entries.hash(entry), vm.parseJsonBytes32(json, ".hash"));
-        vm.etch(Restores.MARK, hex"00");
-        uint256 i;
-        for (; vm.keyExistsJson(json, _at("reads", i, "key")); ++i) {
-            vm.roll(_number("reads", i, "at.block"));
-            vm.warp(_number("reads", i, "at.time"));
-            MORE.mockCall(Restores.MARK, "", abi.encode(_number("reads", i, "at.restoreMark")));
-            (address key, address app) = (_address("reads", i, "key"), _address("reads", i, "app"));
-            bool isReplaced = vm.keyExistsJson(json, _at("reads", i, "at.replacedIn"));
-            uint256 replacedIn = isReplaced ? _number("reads", i, "at.replacedIn") : 0;
-            uint256 grantedIn = _number("reads", i, "at.grantedIn");
-            vm.assertEq(this.letsRead(entry, replacedIn, grantedIn, key, app), _isAllowed(i));
-        }
-        vm.assertEq(i, 15);
-    }
 
     function test_aTablesHandlesFollowFromItsHeaderAndRows() public {
         (TableRules rules, Header memory header) = _table();
@@ -85,17 +63,6 @@ contract FormatsTest {
             vm.assertEq(rules.grants(header, account, value, proof), _isAllowed(i));
         }
         vm.assertEq(i, 19);
-    }
-
-    /// @dev A call of its own, since the compiler takes the block to be the same within one.
-    function letsRead(
-        Entry memory entry,
-        uint256 replacedIn,
-        uint256 grantedIn,
-        address key,
-        address app
-    ) external view returns (bool) {
-        return Entries.letsRead(entry, replacedIn, grantedIn, key, app);
     }
 
     function _table() private returns (TableRules rules, Header memory header) {

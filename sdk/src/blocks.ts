@@ -72,6 +72,10 @@ export async function getNewestBlock(ledger: Client, blockTag: NewestTag): Promi
   }
 }
 
+/** The newest that this client has seen, so that it mostly takes no call. */
+export const knownFinalBlock = async (ledger: Client) =>
+  furthestOf(ledger).finalized ?? getNewestBlock(ledger, 'finalized')
+
 /** Reads state by the hash of `getNewestBlock`. A stale backend would take the tag for an older block. */
 export const readNewest = <T>(
   ledger: Client,

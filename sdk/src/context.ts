@@ -4,7 +4,7 @@ import { type Client, createClient, custom, hexToBytes } from 'viem'
 import { readContract } from 'viem/actions'
 import { committeesAbi } from './abi.ts'
 import { onAbort } from './abort.ts'
-import { type NewestTag, readLasting } from './blocks.ts'
+import { knownFinalBlock, type NewestTag, readLasting } from './blocks.ts'
 import { type Engine, inlineEngine } from './engine.ts'
 import { Epochs } from './epochs.ts'
 import { KeyNotActiveError } from './errors.ts'
@@ -75,7 +75,7 @@ export function createContext(client: Client, config: VeilConfig): Context {
     onFault,
     gateways,
     reads,
-    permits: new Permits(client, network),
+    permits: new Permits(client, network, () => knownFinalBlock(ledger)),
     liars,
     verified,
     publicKeys,

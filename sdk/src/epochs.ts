@@ -3,7 +3,7 @@
 import { type Address, type Client, hexToBytes } from 'viem'
 import { readContract } from 'viem/actions'
 import { committeesAbi } from './abi.ts'
-import { readLasting } from './blocks.ts'
+import { getNewestBlock, readLasting } from './blocks.ts'
 import { KeyNotActiveError } from './errors.ts'
 import { sleep } from './gateway/wait.ts'
 import type { Network } from './network.ts'
@@ -43,6 +43,8 @@ export class Epochs {
   /** Only a final block will do: a key that a reorganization could replace must never be encrypted to. */
   async look(): Promise<Epoch> {
     const contract = { address: this.network.contracts.committees, abi: committeesAbi }
+    // For the next permit to name, which so takes no round trip of its own.
+    const block = getNewestBlock(this.ledger, 'finalized').catch(() => {})
     const [, { roster, publicKeys }] = await readLasting(
       this.ledger,
       'finalized',
@@ -54,6 +56,7 @@ export class Epochs {
     if (number >= this.newest.number)
       this.newest = { number, keyNodes, threshold, publicKeys: hexToBytes(publicKeys) }
     this.#lookedAt = Date.now()
+    await block
     return this.newest
   }
 

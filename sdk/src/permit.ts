@@ -15,6 +15,7 @@ import {
   zeroAddress,
 } from 'viem'
 import { signTypedData } from 'viem/actions'
+import type { BlockId } from './blocks.ts'
 import { generateSessionKey, type SessionKey } from './cipher/session-key.ts'
 import { RequestRejectedError } from './errors.ts'
 import type { Read, SignedPermit, Ticket } from './gateway/api.ts'
@@ -24,6 +25,8 @@ import { asContractsTakeIt, type Query } from './request.ts'
 
 /** A permit counts only in the last so many seconds before it expires. */
 const LIFETIME_S = 3600
+/** And only while the newest final block is less than this much younger than the one that it names. */
+export const NAMED_BLOCK_LIFETIME_S = 2 * LIFETIME_S
 /**
  * A permit is asked for this much less than its hour, and is replaced this long before its end. So a
  * device's clock may be that far off either way before it costs a second signature.
@@ -36,6 +39,8 @@ const types = {
     { name: 'sessionKey', type: 'bytes32' },
     { name: 'app', type: 'address' },
     { name: 'expiresAt', type: 'uint64' },
+    { name: 'blockNumber', type: 'uint64' },
+    { name: 'blockHash', type: 'bytes32' },
     { name: 'gateways', type: 'bytes32' },
   ],
 } as const
@@ -48,6 +53,9 @@ export type Permit = {
   key: SessionKey
   outbox: Outbox
 }
+
+/** It has its id once it is signed. */
+type Held = { expiresAt: number; permit: Promise<Permit>; id?: Hex }
 
 export const isCurrent = (expiresAt: number, timeS: number) =>
   expiresAt > timeS && expiresAt <= timeS + LIFETIME_S
@@ -78,13 +86,14 @@ export const directQuery = (permit: Permit, read: Read): Query => ({
 
 /** The permit that each of a client's readers is using, for each app. */
 export class Permits {
-  readonly #held = new Map<string, { expiresAt: number; permit: Promise<Permit> }>()
+  readonly #held = new Map<string, Held>()
   /** What to add to this device's clock, once the ledger has shown it to be wrong. */
   #correctionS = 0
 
   constructor(
     private readonly client: Client,
     private readonly network: Network,
+    private readonly finalBlock: () => Promise<BlockId>,
   ) {}
 
   /** Unix seconds. */
@@ -110,9 +119,18 @@ export class Permits {
     for (const [other, held] of this.#held)
       if (held.expiresAt < this.now()) this.#held.delete(other)
     const permit = this.#make(account, app, expiresAt)
-    this.#held.set(name, { expiresAt, permit })
-    permit.catch(() => this.#held.get(name)?.permit === permit && this.#held.delete(name))
+    const held: Held = { expiresAt, permit }
+    this.#held.set(name, held)
+    permit.then(
+      ({ id }) => Object.assign(held, { id }),
+      () => this.#held.get(name) === held && this.#held.delete(name),
+    )
     return permit
+  }
+
+  /** Its reader signs anew, unless it has already. */
+  forget({ id }: Permit) {
+    for (const [name, held] of this.#held) if (held.id === id) this.#held.delete(name)
   }
 
   async #make(account: Account, app: Address, expiresAt: number): Promise<Permit> {
@@ -125,12 +143,21 @@ export class Permits {
       this.network.gateways.map(({ address }) => address),
     )
     const sessionKey = bytesToHex(key.publicKey)
-    const permit = { account: account.address, sessionKey, app, expiresAt, gateways }
+    const { number, hash: blockHash } = await this.finalBlock()
+    const permit = {
+      account: account.address,
+      sessionKey,
+      app,
+      expiresAt,
+      blockNumber: Number(number),
+      blockHash,
+      gateways,
+    }
     const typed = {
       domain: committeesDomain(this.network),
       types,
       primaryType: 'ReadPermit',
-      message: { ...permit, expiresAt: BigInt(expiresAt) },
+      message: { ...permit, expiresAt: BigInt(expiresAt), blockNumber: number },
     } as const
     const id = hashTypedData(typed)
     const signature = asContractsTakeIt(await signTypedData(this.client, { account, ...typed }))

@@ -3,13 +3,13 @@
 import { type Address, type Hash, isAddressEqual, zeroAddress } from 'viem'
 import { getBlock, readContract } from 'viem/actions'
 import { decryptionAbi } from './abi.ts'
-import { type BlockId, getNewestBlock, untilFound } from './blocks.ts'
+import { type BlockId, getAncestorHash, getNewestBlock, untilFound } from './blocks.ts'
 import type { Context } from './context.ts'
 import { AccessDeniedError, RequestExpiredError } from './errors.ts'
 import type { Read } from './gateway/api.ts'
 import { sleep } from './gateway/wait.ts'
 import { findRows } from './grants.ts'
-import { isCurrent } from './permit.ts'
+import { isCurrent, NAMED_BLOCK_LIFETIME_S, type Permit } from './permit.ts'
 import { newestContracts, newestExecutor } from './platform.ts'
 import type { Query } from './request.ts'
 
@@ -17,6 +17,9 @@ const HEAD_POLL_MS = 200
 
 /** The reader may see the values, but not by permanent grants alone. */
 export class NeedsLedger extends Error {}
+
+/** The block that the permit names is too old, or is gone. The client has dropped the permit. */
+export class OutdatedPermit extends Error {}
 
 type Options = {
   /** What the gateway said. */
@@ -35,6 +38,14 @@ type Options = {
  */
 export async function confirmRefusal(context: Context, query: Query, options: Options) {
   const { problem, signal, grantedIn, onDenial } = options
+  if (
+    problem === 'expired' &&
+    'permit' in query.way &&
+    (await isOutdated(context, query.way.permit))
+  ) {
+    context.permits.forget(query.way.permit)
+    return new OutdatedPermit()
+  }
   // An endpoint that lags has yet to get the grant, or is still on a fork without it.
   if (grantedIn && (await getNewestBlock(context.ledger, 'finalized')).number < grantedIn)
     return null
@@ -49,6 +60,15 @@ export async function confirmRefusal(context: Context, query: Query, options: Op
     const head = await getNewestBlock(context.ledger, 'latest')
     if (head.number > first.number) return (await refusalAt(head, context, query)) ?? null
   }
+}
+
+async function isOutdated({ ledger }: Context, { signed: { permit } }: Permit) {
+  const timeOf = async (blockHash: Hash) =>
+    (await untilFound(() => getBlock(ledger, { blockHash }))).timestamp
+  const newest = await getNewestBlock(ledger, 'finalized')
+  const found = await getAncestorHash(ledger, newest, BigInt(permit.blockNumber))
+  if (found !== permit.blockHash) return true
+  return (await timeOf(newest.hash)) - (await timeOf(found)) >= NAMED_BLOCK_LIFETIME_S
 }
 
 export const expiryOf = ({ way }: Query) =>

@@ -54,7 +54,11 @@ test("a read outlasts Ethereum's finality, and the nodes have their time after i
 })
 
 test("a permit outlasts Ethereum's finality, since key nodes hold a direct read to its expiry", async () => {
-  const permits = new Permits({} as never, { chainId: 1, contracts: {}, gateways: [] } as never)
+  const permits = new Permits(
+    {} as never,
+    { chainId: 1, contracts: {}, gateways: [] } as never,
+    async () => ({ number: 1n, hash: numberToHex(1, { size: 32 }) }),
+  )
   const { signed } = await permits.sign(privateKeyToAccount(numberToHex(1, { size: 32 })))
   expect(signed.permit.expiresAt).toBeGreaterThan(Date.now() / 1000 + 20 * MINUTE_S)
 })

@@ -1,17 +1,15 @@
 /**
- * vectors/accounts.json, sessions.json and tables.json, made with viem alone. Rust and Solidity are held to the same files.
+ * vectors/permits.json, sessions.json and tables.json, made with viem alone. Rust and Solidity are held to the same files.
  * Every verdict here is stated, not computed. `vitest run -u` writes the files.
  */
 
 import {
   type Address,
   concat,
-  encodeAbiParameters,
   type Hex,
   hashTypedData,
   keccak256,
   pad,
-  parseAbiParameters,
   sha256,
   slice,
   toHex,
@@ -36,62 +34,8 @@ function matchVectors(name: string, vectors: object) {
   return expect(text).toMatchFileSnapshot(`../../vectors/${name}.json`)
 }
 
-test('entries and permits are those of the vectors', async () => {
-  const now = { block: 1000, grantedIn: 900, time: 1_800_000_000, restoreMark: 7 }
-  const reader = (name: string, more = {}) => ({
-    key: who(name),
-    app: who(''),
-    expiresAt: 0,
-    restoreMark: 7,
-    ...more,
-  })
-  const entry = {
-    controller: who('controller'),
-    spare: who('spare'),
-    readers: [
-      reader('phone'),
-      reader('accountant', { app: who('firm') }),
-      reader('accountant', { app: who('other firm'), expiresAt: now.time + 1 }),
-    ],
-  }
-  const encoded = encodeAbiParameters(
-    parseAbiParameters('(address,address,(address,address,uint64,uint64)[])'),
-    [
-      [
-        entry.controller,
-        entry.spare,
-        entry.readers.map(
-          (it) => [it.key, it.app, BigInt(it.expiresAt), BigInt(it.restoreMark)] as const,
-        ),
-      ],
-    ],
-  )
-  const read = (isAllowed: boolean, why: string, name: string, app: string, at = {}) => ({
-    why,
-    key: who(name),
-    app: who(app),
-    at: { ...now, ...at },
-    isAllowed,
-  })
-  const reads = [
-    read(true, 'the controller', 'controller', 'token'),
-    read(true, 'the controller after a restore', 'controller', 'token', { restoreMark: 8 }),
-    read(false, 'the key that the account is named for', 'account', 'token'),
-    read(false, 'a spare that has not taken over', 'spare', 'token'),
-    read(false, 'no key', '', 'token'),
-    read(true, 'a reader of all apps', 'phone', 'token'),
-    read(false, 'a reader after a restore', 'phone', 'token', { restoreMark: 8 }),
-    read(true, 'a reader in its app', 'accountant', 'firm'),
-    read(false, 'a reader in another app', 'accountant', 'token'),
-    read(true, 'its last second', 'accountant', 'other firm'),
-    read(false, 'expired', 'accountant', 'other firm', { time: now.time + 1 }),
-    read(true, '39 blocks after the entry was replaced', 'phone', 'firm', { replacedIn: 961 }),
-    read(false, '40 blocks after that', 'phone', 'firm', { replacedIn: 960 }),
-    read(false, 'granted since', 'controller', 'firm', { replacedIn: 961, grantedIn: 961 }),
-    read(false, 'its controller, 40 blocks after', 'controller', 'firm', { replacedIn: 960 }),
-  ]
-
-  const [account, committees] = [who('account'), who('committees')]
+test('permits are those of the vectors', async () => {
+  const [account, committees, time] = [who('account'), who('committees'), 1_800_000_000]
   const permit = async (
     isAllowed: boolean,
     why: string,
@@ -103,7 +47,9 @@ test('entries and permits are those of the vectors', async () => {
       account,
       sessionKey: word('session'),
       app: who(''),
-      expiresAt: now.time + 3600,
+      expiresAt: time + 3600,
+      blockNumber: 1000,
+      blockHash: word('block'),
       gateways: word('gateways'),
       ...fields,
     }
@@ -115,41 +61,33 @@ test('entries and permits are those of the vectors', async () => {
           { name: 'sessionKey', type: 'bytes32' },
           { name: 'app', type: 'address' },
           { name: 'expiresAt', type: 'uint64' },
+          { name: 'blockNumber', type: 'uint64' },
+          { name: 'blockHash', type: 'bytes32' },
           { name: 'gateways', type: 'bytes32' },
         ],
       },
       primaryType: 'ReadPermit',
-      message: { ...message, expiresAt: BigInt(message.expiresAt) },
+      message: {
+        ...message,
+        expiresAt: BigInt(message.expiresAt),
+        blockNumber: BigInt(message.blockNumber),
+      },
     } as const
     const signed = { permit: message, signature: await key(signer).signTypedData(typed) }
-    return { why, signed, id: hashTypedData(typed), app: who('token'), at: now, isAllowed }
+    return { why, signed, id: hashTypedData(typed), isAllowed }
   }
   const permits = await Promise.all([
-    permit(true, 'a whole hour', 'controller'),
-    permit(true, 'its last second', 'phone', { expiresAt: now.time + 1 }),
-    permit(true, 'it names the app', 'phone', { app: who('token') }),
-    permit(false, 'more than an hour', 'controller', { expiresAt: now.time + 3601 }),
-    permit(false, 'expired', 'controller', { expiresAt: now.time }),
-    permit(false, 'it names another app', 'controller', { app: who('firm') }),
-    permit(false, 'it names an app that its signer may not read', 'accountant', {
-      app: who('token'),
-    }),
-    permit(false, 'it names another account', 'controller', { account: who('controller') }),
+    permit(true, 'a whole hour', 'account'),
+    permit(true, 'its last second', 'account', { expiresAt: time + 1 }),
+    permit(true, 'it names an app', 'account', { app: who('token') }),
+    permit(false, 'more than an hour', 'account', { expiresAt: time + 3601 }),
+    permit(false, 'expired', 'account', { expiresAt: time }),
+    permit(false, 'it names another account', 'account', { account: who('colleague') }),
     permit(false, 'a stranger signed it', 'stranger'),
-    permit(false, 'another chain', 'controller', {}, { chainId: 1 }),
-    permit(false, 'another network', 'controller', {}, { verifyingContract: who('firm') }),
+    permit(false, 'another chain', 'account', {}, { chainId: 1 }),
+    permit(false, 'another network', 'account', {}, { verifyingContract: who('firm') }),
   ])
-  const hash = keccak256(encoded)
-  await matchVectors('accounts', {
-    chainId,
-    committees,
-    account,
-    entry,
-    encoded,
-    hash,
-    reads,
-    permits,
-  })
+  await matchVectors('permits', { chainId, committees, time, permits })
 })
 
 test("a table's handles, grants and votes are those of the vectors", async () => {

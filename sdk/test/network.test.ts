@@ -701,7 +701,8 @@ describe('with no way to an answer, the error says what is missing', () => {
 /** Puts a wrong share in the place of a key node's answer to a direct read, under a key that it has signed. */
 async function makeLie({ ask: { direct } }: Json, ciphertexts: Hex[], share: Json) {
   const [{ permit }, read, domain] = [direct.permit, direct.reads[0], committeesDomain(net.network)]
-  const fields = 'address account,bytes32 sessionKey,address app,uint64 expiresAt,bytes32 gateways'
+  const fields =
+    'address account,bytes32 sessionKey,address app,uint64 expiresAt,uint64 blockNumber,bytes32 blockHash,bytes32 gateways'
   const ReadPermit = fields
     .split(',')
     .map((it) => ({ type: at(it.split(' '), 0), name: at(it.split(' '), 1) }))

@@ -9,7 +9,8 @@ import { Gateway, type Read } from '../src/gateway/api.ts'
 import { Outbox, type Terms } from '../src/gateway/outbox.ts'
 import { type Network, RequestRejectedError } from '../src/index.ts'
 import { times } from '../src/lists.ts'
-import { issueTickets, Permits, readId } from '../src/permit.ts'
+import { directQuery, issueTickets, Permits, readId } from '../src/permit.ts'
+import { confirmRefusal, OutdatedPermit } from '../src/refusal.ts'
 import { read as vector } from './support/cipher-vectors.ts'
 import { type Json, serve } from './support/fronts.ts'
 
@@ -19,6 +20,7 @@ const NETWORK = {
   gateways: [],
 } as unknown as Network
 const TERMS = { ticket: { secret: '0x' }, skip: [], hedge: 0 } as unknown as Terms
+const finalBlock = async () => ({ number: 7n, hash: toHex(7, { size: 32 }) })
 const someone = () => privateKeyToAccount(generatePrivateKey())
 const readOf = (number: number): Read => ({ handles: [toHex(number)], grants: [], fold: 'high' })
 
@@ -31,7 +33,7 @@ test('tickets and the ids of reads are those of the vectors', () => {
 test('a permit serves its account and app for fifty minutes, and none is kept that was refused', async () => {
   vi.useFakeTimers({ toFake: ['Date'] })
   onTestFinished(() => void vi.useRealTimers())
-  const [permits, reader] = [new Permits({} as never, NETWORK), someone()]
+  const [permits, reader] = [new Permits({} as never, NETWORK, finalBlock), someone()]
   const permit = permits.sign(reader)
   expect((await permit).signed.permit.expiresAt).toBe(permits.now() + 55 * 60)
   expect([permits.held(someone()), permits.held(reader, reader.address)]).toEqual([
@@ -48,9 +50,36 @@ test('a permit serves its account and app for fifty minutes, and none is kept th
   expect(permits.held(reader)).toBeUndefined()
 })
 
+test('a permit is dropped once the ledger shows that the block which it names is too old, or gone', async () => {
+  const named = await finalBlock()
+  const newest = { number: '0x8', hash: toHex(8, { size: 32 }) }
+  for (const [hash, laterS, isOutdated] of [
+    [named.hash, 7199, false],
+    [named.hash, 7200, true],
+    [toHex(1, { size: 32 }), 0, true],
+  ] as const) {
+    const request = async ({ method, params: [block] }: Json) => {
+      if (method === 'ledger_getFinalizedHash') return hash
+      if (block === 'latest') throw new Error('asked about the grant')
+      return { ...newest, timestamp: toHex(block === named.hash ? 0 : laterS) }
+    }
+    const ledger = createClient({ transport: custom({ request }, { retryCount: 0 }) })
+    const [permits, reader] = [new Permits(ledger, NETWORK, finalBlock), someone()]
+    const query = directQuery(await permits.sign(reader), readOf(1))
+    const refusal = await confirmRefusal({ ledger, permits } as never, query, {
+      problem: 'expired',
+      signal: new AbortController().signal,
+    }).catch(() => {})
+    expect([refusal instanceof OutdatedPermit, !permits.held(reader)]).toEqual([
+      isOutdated,
+      isOutdated,
+    ])
+  }
+})
+
 test('a wallet that signs with another account gets no permit', async () => {
   const request = ({ params }: Json) => someone().signTypedData(JSON.parse(params[1]))
-  const permits = new Permits(createClient({ transport: custom({ request }) }), NETWORK)
+  const permits = new Permits(createClient({ transport: custom({ request }) }), NETWORK, finalBlock)
   await expect(permits.sign(parseAccount(someone().address))).rejects.toThrow(RequestRejectedError)
 })
 

@@ -80,8 +80,8 @@ impl Client {
 
     /// The permit under which this reader's direct reads are made now.
     pub fn session_of(&self, reader: &Identity) -> Arc<ReadSession> {
-        let final_time_s = self.rpc().known_final_header().map_or(0, |block| block.timestamp);
-        self.shared.permits.of(reader, self.network(), final_time_s)
+        let block = self.rpc().known_final_header().map(|block| (block.id(), block.timestamp));
+        self.shared.permits.of(reader, self.network(), block.unwrap_or_default())
     }
 
     /// Ends when `block` is final, or the ledger fails to say. It makes no call if that is known already.
@@ -268,6 +268,7 @@ impl Decrypt {
                 }
                 Err(Refusal::Denied) => return Err(Error::Denied),
                 Err(Refusal::NeedsLedger) => self.is_for_ledger = true,
+                Err(Refusal::Outdated) => _ = self.edit(),
                 // The ledger's time may be the one that is wrong, but it is the one that counts.
                 Err(Refusal::Misdated { ledger_time_s }) => {
                     if Instant::now() >= deadline {

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use veilpay_cipher::{Channel, SessionKey};
 use veilpay_protocol::gateway::{Ask, DirectReads};
 use veilpay_protocol::permit::{PERMIT_LIFETIME_S, Permit, SignedPermit, Ticket};
-use veilpay_protocol::{Address, B256, Identity, Network, Read, RequestId};
+use veilpay_protocol::{Address, B256, BlockId, Identity, Network, Read, RequestId};
 
 use crate::calls::Outbox;
 
@@ -33,8 +33,8 @@ pub struct ReadSession {
 
 impl ReadSession {
     /// Lets a new session key read what `app` has granted to `reader` for ever, or any contract if `app` is zero. It
-    /// counts in the hour before the Unix second `expires_at`.
-    pub fn new(network: &Network, reader: &Identity, app: Address, expires_at: u64) -> Self {
+    /// counts in the hour before the Unix second `expires_at`, if `block` is a recent final one.
+    pub fn new(network: &Network, reader: &Identity, app: Address, expires_at: u64, block: BlockId) -> Self {
         let key = SessionKey::generate(&mut rand::thread_rng());
         let addresses: Vec<_> = network.gateways.iter().map(|gateway| gateway.address).collect();
         let (tickets, gateways) = Ticket::issue(&rand::random(), &addresses);
@@ -43,6 +43,8 @@ impl ReadSession {
             session_key: key.public_key().into(),
             app,
             expires_at,
+            block_number: block.number,
+            block_hash: block.hash,
             gateways,
         };
         let id = permit.id(network);
@@ -106,8 +108,13 @@ pub(crate) struct Permits {
 }
 
 impl Permits {
-    /// `final_time_s` is that of a final block. Nodes go by the later of that and their clocks.
-    pub fn of(&self, reader: &Identity, network: &Network, final_time_s: u64) -> Arc<ReadSession> {
+    /// `block` is a final one, of the Unix second `final_time_s`. Nodes go by the later of that and their clocks.
+    pub fn of(
+        &self,
+        reader: &Identity,
+        network: &Network,
+        (block, final_time_s): (BlockId, u64),
+    ) -> Arc<ReadSession> {
         let now = self.now().max(final_time_s);
         let lasts = |session: &&Arc<ReadSession>| {
             let permit = &session.permit.permit;
@@ -117,13 +124,18 @@ impl Permits {
             return session.clone();
         }
         let expires_at = now.saturating_add(PERMIT_LIFETIME_S - CLOCK_SLACK_S);
-        let session = Arc::new(ReadSession::new(network, reader, Address::ZERO, expires_at));
+        let session = Arc::new(ReadSession::new(network, reader, Address::ZERO, expires_at, block));
         let mut sessions = self.sessions.lock();
         if sessions.len() >= MAX_PERMITS {
             sessions.clear();
         }
         sessions.insert(reader.address(), session.clone());
         session
+    }
+
+    /// Its reader signs anew, unless it has already.
+    pub fn forget(&self, session: &ReadSession) {
+        self.sessions.lock().retain(|_, held| held.id != session.id);
     }
 
     /// Unix seconds.

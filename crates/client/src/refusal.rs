@@ -7,6 +7,7 @@ use tokio::time::sleep;
 use veilpay_chain::{Header, RpcError, Tables, Tag};
 use veilpay_protocol::abi::{Decryption, Executor::Access};
 use veilpay_protocol::gateway::ProblemKind;
+use veilpay_protocol::permit::NAMED_BLOCK_LIFETIME_S;
 
 use crate::Client;
 use crate::query::{Query, Way};
@@ -19,6 +20,8 @@ pub(crate) enum Refusal {
     Denied,
     /// The reader may see the values, but not by permanent grants alone.
     NeedsLedger,
+    /// The block that the permit names is too old, or is gone. The client has dropped the permit.
+    Outdated,
     /// The permit or the request does not count at the ledger's time.
     Misdated {
         ledger_time_s: u64,
@@ -33,6 +36,16 @@ pub(crate) async fn confirm(
     said: ProblemKind,
     on_denial: &Notify,
 ) -> Result<Option<Refusal>, RpcError> {
+    if let (Way::Direct(session), ProblemKind::Expired) = (&query.way, said) {
+        let (rpc, named) = (client.rpc(), session.permit().permit.block());
+        let (newest, found) = tokio::try_join!(rpc.header(Tag::Finalized), rpc.final_header(named.number))?;
+        if found.hash != named.hash
+            || newest.timestamp >= found.timestamp.saturating_add(NAMED_BLOCK_LIFETIME_S)
+        {
+            client.shared.permits.forget(session);
+            return Ok(Some(Refusal::Outdated));
+        }
+    }
     let first = client.rpc().header(Tag::Latest).await?;
     match refusal_at(&first, client, query).await? {
         Some(Refusal::Denied) => on_denial.notify_one(),

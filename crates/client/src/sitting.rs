@@ -103,7 +103,9 @@ impl Sitting {
             return;
         }
         let known = self.newest();
-        if let Ok(Ok(found)) = timeout(patience, Epoch::read(rpc, &known.network, Tag::Finalized)).await
+        // The header is for the next permit to name.
+        let (header, epoch) = (rpc.header(Tag::Finalized), Epoch::read(rpc, &known.network, Tag::Finalized));
+        if let (_, Ok(Ok(found))) = tokio::join!(timeout(patience, header), timeout(patience, epoch))
             && found.number() > known.number()
         {
             *self.newest.lock() = Arc::new(found);

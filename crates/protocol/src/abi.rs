@@ -293,6 +293,8 @@ pub(crate) mod typed {
             bytes32 sessionKey;
             address app;
             uint64 expiresAt;
+            uint64 blockNumber;
+            bytes32 blockHash;
             bytes32 gateways;
         }
 

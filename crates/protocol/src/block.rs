@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// Names one block of one fork.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct BlockId {
     /// Its height.
     pub number: u64,

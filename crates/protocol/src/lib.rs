@@ -6,7 +6,6 @@
 
 #[allow(missing_docs, reason = "the contracts describe these")]
 pub mod abi;
-pub mod account;
 mod approval;
 mod block;
 mod bounded;

@@ -2,28 +2,25 @@
 //!
 //! A permit names no handle, so it shows nobody what was read. Whoever replays one gets only sealed bytes.
 //!
-//! `vectors/accounts.json` and `vectors/sessions.json` fix these formats.
+//! `vectors/permits.json` and `vectors/sessions.json` fix these formats.
 
 use alloy_primitives::{Address, B256};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use utoipa::ToSchema;
 
-use crate::{
-    Identity, Network, Signature,
-    abi::typed,
-    account::{Entry, Moment},
-    bounded::at_most,
-    schema,
-};
+use crate::{BlockId, Identity, Network, Signature, abi::typed, bounded::at_most, schema};
 
-/// A permit counts only in the last so many seconds before it expires, whenever it was signed.
+/// A permit counts only in the last so many seconds before it expires.
 pub const PERMIT_LIFETIME_S: u64 = 3600;
+/// And only while the newest final block is less than this much younger than the one that it names. So whatever expiry a
+/// wallet is made to sign, it opens no later pay. A reader's block may be an hour old without cutting its permit short.
+pub const NAMED_BLOCK_LIFETIME_S: u64 = 2 * PERMIT_LIFETIME_S;
 /// The most gateways at which one permit can be used.
 pub const MAX_GATEWAYS: usize = 256;
 
 /// What a reader signs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "camelCase")]
 pub struct Permit {
     /// Whose grants count.
@@ -37,6 +34,11 @@ pub struct Permit {
     pub app: Address,
     /// The Unix second from which it no longer counts.
     pub expires_at: u64,
+    /// Of a recent final block.
+    pub block_number: u64,
+    /// That block's hash, which shows that the permit was not signed long before.
+    #[schema(value_type = schema::Word)]
+    pub block_hash: B256,
     /// Commits to a [`Ticket`] for each gateway.
     #[schema(value_type = schema::Word)]
     pub gateways: B256,
@@ -47,7 +49,7 @@ pub struct Permit {
 pub struct SignedPermit {
     /// What is signed.
     pub permit: Permit,
-    /// A plain key's. A contract wallet names such a key as its reader.
+    /// By the account's own key.
     #[schema(value_type = schema::Signature)]
     pub signature: Signature,
 }
@@ -88,9 +90,15 @@ pub struct SignedAnswerKey {
 impl Permit {
     /// Its EIP-712 hash. The domain names `Committees`, whose key nodes check it, and whose address never changes.
     pub fn id(&self, network: &Network) -> B256 {
-        let Self { account, session_key, app, expires_at, gateways } = *self;
-        let message =
-            typed::ReadPermit { account, sessionKey: session_key, app, expiresAt: expires_at, gateways };
+        let message = typed::ReadPermit {
+            account: self.account,
+            sessionKey: self.session_key,
+            app: self.app,
+            expiresAt: self.expires_at,
+            blockNumber: self.block_number,
+            blockHash: self.block_hash,
+            gateways: self.gateways,
+        };
         network.signing_hash(network.contracts.committees, &message)
     }
 
@@ -99,7 +107,17 @@ impl Permit {
         (1..=PERMIT_LIFETIME_S).contains(&self.expires_at.saturating_sub(time_s))
     }
 
-    /// By the account's controller, or by one of its readers.
+    /// The one that it names.
+    pub fn block(&self) -> BlockId {
+        BlockId { number: self.block_number, hash: self.block_hash }
+    }
+
+    /// The same, naming this block.
+    pub fn after(self, block: BlockId) -> Self {
+        Self { block_number: block.number, block_hash: block.hash, ..self }
+    }
+
+    /// It counts only if `key` is the account's.
     pub fn sign(self, network: &Network, key: &Identity) -> SignedPermit {
         SignedPermit { permit: self, signature: key.sign(self.id(network)) }
     }
@@ -131,18 +149,9 @@ impl Session {
         &self.permit
     }
 
-    /// Who signed it. That may be anybody: see [`Self::may_read`].
+    /// Who signed it. That may be anybody, and only the account may read.
     pub fn signer(&self) -> Address {
         self.signer
-    }
-
-    /// Whether it may read what `app` has granted to `account`, of which `entry` is or was the entry.
-    pub fn may_read(&self, account: Address, entry: &Entry, app: Address, at: Moment) -> bool {
-        let Self { permit, signer, .. } = *self;
-        permit.account == account
-            && (permit.app.is_zero() || permit.app == app)
-            && permit.is_current(at.time)
-            && entry.lets_read(signer, app, at)
     }
 }
 

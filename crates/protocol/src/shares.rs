@@ -73,6 +73,11 @@ pub enum Warrant {
 }
 
 impl Warrant {
+    /// `None` for a request on the ledger.
+    pub fn permit(&self) -> Option<&SignedPermit> {
+        if let Self::Permit { permit, .. } = self { Some(permit) } else { None }
+    }
+
     /// What is to be decrypted.
     pub fn handles(&self) -> &[Handle] {
         match self {
@@ -194,6 +199,8 @@ pub enum Refused {
     NotAccepted,
     /// Its ledger gave no answer.
     Unavailable,
+    /// The permit names no recent block of its ledger.
+    Outdated,
 }
 
 /// To a key node: sign these values of a final request's public handles, which the opened shares show.

@@ -1,14 +1,13 @@
-//! Accounts, permits and tables, against the vectors that `sdk/test/formats.test.ts` makes.
+//! Permits and tables, against the vectors that `sdk/test/formats.test.ts` makes.
 
 use alloy_primitives::{Address, B256};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use veilpay_protocol::account::Entry;
 use veilpay_protocol::permit::{Permit, SignedAnswerKey, SignedPermit, Ticket};
 use veilpay_protocol::table::{Header, Row, RowProof, Table, TableId, prove_row, rows_root};
 use veilpay_protocol::{Committee, Contracts, Digest, Handle, KeyNodeInfo, Network, Read, Vote};
 
-const ACCOUNTS: &str = include_str!("../../../vectors/accounts.json");
+const PERMITS: &str = include_str!("../../../vectors/permits.json");
 const SESSIONS: &str = include_str!("../../../vectors/sessions.json");
 const TABLES: &str = include_str!("../../../vectors/tables.json");
 
@@ -23,28 +22,15 @@ fn table() -> (Value, Table) {
 }
 
 #[test]
-fn an_entry_has_its_hash_and_lets_only_its_present_keys_read() {
-    let file: Value = serde_json::from_str(ACCOUNTS).unwrap();
-    let entry: Entry = get(&file, "entry");
-    assert_eq!(entry.hash(), get::<B256>(&file, "hash"));
-    for read in get::<Vec<Value>>(&file, "reads") {
-        let (key, app, at) = (get(&read, "key"), get(&read, "app"), get(&read, "at"));
-        assert_eq!(entry.lets_read(key, app, at), read["isAllowed"], "{read}");
-        let account: Address = get(&file, "account");
-        assert_eq!(Entry::implied(account).lets_read(key, app, at), key == account, "{read}");
-    }
-}
-
-#[test]
 fn a_permit_counts_for_one_hour_one_account_and_one_network() {
-    let file: Value = serde_json::from_str(ACCOUNTS).unwrap();
+    let file: Value = serde_json::from_str(PERMITS).unwrap();
     let contracts = Contracts { committees: get(&file, "committees"), ..Contracts::default() };
     let network = Network { chain_id: get(&file, "chainId"), contracts, ..Network::default() };
     for it in get::<Vec<Value>>(&file, "permits") {
         let signed: SignedPermit = get(&it, "signed");
         let session = signed.session(&network).unwrap();
         let is_allowed =
-            session.may_read(get(&file, "account"), &get(&file, "entry"), get(&it, "app"), get(&it, "at"));
+            session.signer() == signed.permit.account && signed.permit.is_current(get(&file, "time"));
         assert_eq!(is_allowed, it["isAllowed"], "{it}");
         assert!(!is_allowed || signed.permit.id(&network) == get::<B256>(&it, "id"));
     }
@@ -56,13 +42,7 @@ fn a_ticket_admits_only_its_own_permit_at_its_own_gateway() {
     let addresses: Vec<Address> = get(&file, "gateways");
     let (tickets, gateways) = Ticket::issue(&get::<B256>(&file, "seed").0, &addresses);
     assert_eq!((&tickets, gateways), (&get(&file, "tickets"), get(&file, "commitment")));
-    let permit = Permit {
-        account: Address::ZERO,
-        session_key: B256::ZERO,
-        app: Address::ZERO,
-        expires_at: 0,
-        gateways,
-    };
+    let permit = Permit { gateways, ..Permit::default() };
     for (place, ticket) in tickets.iter().enumerate() {
         for (other, &gateway) in addresses.iter().enumerate() {
             assert_eq!(ticket.admits(&permit, gateway), other == place);

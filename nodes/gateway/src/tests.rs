@@ -86,7 +86,14 @@ fn payslip(gateway: &Gateway) -> DecryptCall {
     gateway.pool(|pool, _| pool.pass_time(now_s));
     let (mut tickets, gateways) = Ticket::issue(&[3; 32], &[gateway.ctx.identity.address()]);
     let (account, session_key) = (worker.address(), [1; 32].into());
-    let permit = Permit { account, session_key, app: Address::ZERO, expires_at: now_s + 3_000, gateways };
+    let permit = Permit {
+        account,
+        session_key,
+        app: Address::ZERO,
+        expires_at: now_s + 3_000,
+        gateways,
+        ..Permit::default()
+    };
     let (permit, ticket) = (permit.sign(&gateway.ctx.network, &worker), tickets.remove(0));
     Ask::Direct(DirectReads { permit, ticket, reads: vec![Read::new(net)] }).into()
 }

@@ -53,8 +53,7 @@ impl Rig {
         let (reader, key) =
             (Identity::generate(&mut rand::thread_rng()), SessionKey::from_bytes(&rand::random()));
         let (account, session_key) = (reader.address(), key.public_key().into());
-        let permit =
-            Permit { account, session_key, app: Address::ZERO, expires_at: 60, gateways: B256::ZERO };
+        let permit = Permit { account, session_key, expires_at: 60, ..Permit::default() };
         permit.sign(&self.network, &reader)
     }
 
@@ -96,8 +95,7 @@ impl Rig {
             asks.push(ShareAsk { warrant: Warrant::Permit { permit, read }, values });
         }
         let block = Arc::new(Block { number: 1, hash: B256::ZERO, parent: B256::ZERO, timestamp: 1, events });
-        let mut judge =
-            Judge::new(Bounds::default(), veilpay_protocol::BlockId { number: 0, hash: B256::ZERO }, 0);
+        let mut judge = Judge::new(Bounds::default(), Default::default(), 0);
         [ChainUpdate::Commit(block.clone()), ChainUpdate::Finalize(block.id())]
             .iter()
             .for_each(|it| judge.on_chain(it));

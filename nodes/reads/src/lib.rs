@@ -21,4 +21,4 @@ pub use index::{Allowed, Granted, LedgerIndex, Marks};
 pub use memo::Memo;
 pub use node_set::NodeSet;
 pub use roots::Roots;
-pub use sessions::{REMEMBERED_SESSIONS, Sessions, may_read};
+pub use sessions::{REMEMBERED_SESSIONS, Sessions};

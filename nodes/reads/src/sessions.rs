@@ -1,8 +1,7 @@
 //! The permits whose signatures a node has checked.
 
 use veilpay_protocol::Network;
-use veilpay_protocol::account::{Entry, Moment};
-use veilpay_protocol::permit::{Permit, Session, SignedPermit};
+use veilpay_protocol::permit::{Session, SignedPermit};
 
 use crate::Memo;
 
@@ -30,11 +29,4 @@ impl Sessions {
         let own = |session: Option<Session>| session.filter(|it| it.signer() == it.permit().account);
         self.0.get_all(signed, |new| SignedPermit::sessions(new, network).into_iter().map(own).collect())
     }
-}
-
-/// Whether a session may use its account's grants at this Unix second. If its permit names an app, they must be that one's.
-pub fn may_read(session: &Session, time: u64) -> bool {
-    let Permit { account, app, .. } = *session.permit();
-    let at = Moment { block: 0, replaced_in: None, granted_in: 0, time, restore_mark: 0 };
-    session.may_read(account, &Entry::implied(account), app, at)
 }

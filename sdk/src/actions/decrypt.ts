@@ -13,7 +13,7 @@ import { LEFT_OVER } from '../job-queue.ts'
 import { at, times } from '../lists.ts'
 import { directQuery } from '../permit.ts'
 import type { Progress } from '../progress.ts'
-import { accessOf, expiryOf, NeedsLedger } from '../refusal.ts'
+import { accessOf, expiryOf, NeedsLedger, OutdatedPermit } from '../refusal.ts'
 import { MAX_REQUEST_HANDLES, type Query, signRequests } from '../request.ts'
 import { DecryptSession } from '../session.ts'
 
@@ -184,6 +184,7 @@ export async function decryptLimbs(
         return attempt(request, isDirect ? await directly(read) : at(await onLedger([read]), 0))
       }
       if (foundEarly) return signAgain(foundEarly)
+      if (error instanceof OutdatedPermit) return signAgain(shown)
       if (error instanceof NeedsLedger) return signAgain(shown, false)
       // The ledger's time may be the one that is wrong, but it is the one that counts.
       if (

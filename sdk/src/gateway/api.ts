@@ -48,7 +48,15 @@ export type Read = {
 }
 
 export type SignedPermit = {
-  permit: { account: Address; sessionKey: Hex; app: Address; expiresAt: number; gateways: Hex }
+  permit: {
+    account: Address
+    sessionKey: Hex
+    app: Address
+    expiresAt: number
+    blockNumber: number
+    blockHash: Hex
+    gateways: Hex
+  }
   signature: Hex
 }
 

@@ -194,7 +194,7 @@ const MESSAGES = {
   Plaintext: ['decryption', 'bytes32 handle,int256 value'],
   ReadPermit: [
     'committees',
-    'address account,bytes32 sessionKey,address app,uint64 expiresAt,bytes32 gateways',
+    'address account,bytes32 sessionKey,address app,uint64 expiresAt,uint64 blockNumber,bytes32 blockHash,bytes32 gateways',
   ],
   AnswerKey: ['committees', 'bytes32 key'],
   Credential: ['committees', 'address callee,uint64 expiry'],

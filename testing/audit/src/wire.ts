@@ -115,6 +115,8 @@ const warrant = oneOf({
         sessionKey: bytes,
         app: bytes,
         expiresAt: varint,
+        blockNumber: varint,
+        blockHash: bytes,
         gateways: bytes,
       }),
       signature: bytes,
@@ -192,7 +194,10 @@ const shares = struct({
   finalized: number,
   busyMs: number,
   answers: list(
-    oneOf({ ok: bytes, refused: named('NotFinal', 'NotAllowed', 'NotAccepted', 'Unavailable') }),
+    oneOf({
+      ok: bytes,
+      refused: named('NotFinal', 'NotAllowed', 'NotAccepted', 'Unavailable', 'Outdated'),
+    }),
   ),
 })
 export type Shares = ReturnType<typeof shares.read>

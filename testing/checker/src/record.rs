@@ -128,6 +128,8 @@ pub struct DirectRequest {
     pub session_key: B256,
     pub app: Address,
     pub expires_at: u64,
+    pub block_number: u64,
+    pub block_hash: B256,
     pub gateways: B256,
     /// On the permit.
     pub signature: Bytes,

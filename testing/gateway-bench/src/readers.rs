@@ -268,8 +268,14 @@ impl Readers {
         let expires_at = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() + 1800;
         let addresses = Vec::from_iter(self.network.gateways.iter().map(|it| it.address));
         let (mut tickets, gateways) = Ticket::issue(&rand::random(), &addresses);
-        let permit =
-            Permit { account: reader.address(), session_key, app: Default::default(), expires_at, gateways };
+        let permit = Permit {
+            account: reader.address(),
+            session_key,
+            app: Default::default(),
+            expires_at,
+            gateways,
+            ..Permit::default()
+        };
         let reads =
             vec![Read { handles: handles.to_vec(), grants: vec![payment.granted()], ..Read::default() }];
         let ask = Ask::Direct(DirectReads {

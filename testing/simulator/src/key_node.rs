@@ -121,7 +121,9 @@ impl World {
         let block = if self.rng.gen_bool(0.5) { look_up.block } else { self.ledger.tips().finalized };
         let (mut roots, list) = (self.recorded_roots(), self.ledger.access_at(block.hash));
         roots.retain(|batch, _| look_up.batches.contains(batch));
-        let mut findings = Findings { block: block.number, roots, ..Findings::default() };
+        let named = look_up.named.iter().filter_map(|&number| self.ledger.chain.get(number as usize));
+        let named = named.map(|block| (block.id(), block.timestamp)).collect();
+        let mut findings = Findings { block: block.number, roots, named, ..Findings::default() };
         for question in &look_up.reads {
             if let Some(id) = question.request {
                 findings.taken.push(self.ledger.has_taken(id, block.number).then_some(false));

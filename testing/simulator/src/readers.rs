@@ -106,7 +106,8 @@ impl World {
     /// In the name of `person`, with a session key of its own.
     pub fn permit(&mut self, person: usize, signer: usize, read: Read, expires_at: u64) -> Signed {
         let (account, session_key) = (self.readers.people[person].address(), B256::new(self.rng.r#gen()));
-        let permit = Permit { account, session_key, app: Address::ZERO, expires_at, gateways: B256::ZERO };
+        let permit = Permit { account, session_key, expires_at, ..Permit::default() }
+            .after(self.ledger.tips().finalized);
         Signed::Permit(permit.sign(&self.network, &self.readers.people[signer]), read)
     }
 

@@ -11,7 +11,7 @@ use veilpay_node::{Peer, http};
 use veilpay_protocol::gateway::{Ask, DECRYPT_PATH, DecryptCall, DecryptUpdate, Problem, ProblemKind, Stage};
 use veilpay_protocol::permit::{Permit, SignedPermit};
 use veilpay_protocol::shares::{Refused, ShareAsk, Warrant};
-use veilpay_protocol::{Address, Class, Contracts, Identity, Network, Read};
+use veilpay_protocol::{Address, BlockId, Class, Contracts, Identity, Network, Read};
 
 use crate::support::firm::TestFirm;
 use crate::support::network::{PATIENCE, TestNet};
@@ -40,8 +40,9 @@ async fn a_permit_opens_only_its_own_accounts_grants_in_its_own_hour_app_and_net
     let (network, [worker, colleague]) =
         (&**net.network(), [0, 1].map(|at| firm.people[at].identity.clone()));
     let read = Read::new(firm.people[0].handles().await);
+    let block = net.rpc().header(Tag::Finalized).await.unwrap().id();
     let session = |network: &Network, signer: &Identity, app, seconds| {
-        ReadSession::new(network, signer, app, in_s(seconds))
+        ReadSession::new(network, signer, app, in_s(seconds), block)
     };
     let warrant = |permit: &SignedPermit| Warrant::Permit { permit: *permit, read: read.clone() };
     let values =
@@ -76,6 +77,13 @@ async fn a_permit_opens_only_its_own_accounts_grants_in_its_own_hour_app_and_net
     for (what, session, problem) in cases {
         assert_eq!(at_gateway(&net, 0, session.ask(0, vec![read.clone()])).await, Err(problem), "{what}");
         assert_eq!(at_key_nodes(session.permit()).await, every(Err(Refused::NotAllowed)), "{what}");
+    }
+
+    for number in [block.number, block.number + 1_000_000, u64::MAX] {
+        let guess = BlockId { number, hash: [7; 32].into() };
+        let ahead = ReadSession::new(network, &worker, Address::ZERO, in_s(3000), guess);
+        assert_eq!(at_gateway(&net, 0, ahead.ask(0, vec![read.clone()])).await, Err(ProblemKind::Expired));
+        assert_eq!(at_key_nodes(ahead.permit()).await, every(Err(Refused::Outdated)));
     }
 
     let own = *session(network, &worker, Address::ZERO, 3000).permit();

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
 
 use axum::Router;
@@ -87,6 +88,21 @@ async fn a_reader_whose_clock_is_far_off_either_way_reads_by_the_ledgers() {
         read(&client, &world).await.unwrap();
         client.separate().decrypt(&reader(), &[world.handle]).via_ledger().await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_reader_signs_again_once_the_block_that_its_permit_names_is_too_old() {
+    static IS_AWAKE: AtomicBool = AtomicBool::new(false);
+    let (world, first) = (World::new(), Arc::new(std::sync::OnceLock::new()));
+    let (gateway, calls) = noting(&world, move |ask| {
+        let Ask::Direct(direct) = ask else { panic!("it signed the handles") };
+        IS_AWAKE.store(true, Ordering::SeqCst);
+        let named = direct.permit.permit.block();
+        (named == *first.get_or_init(|| named)).then_some(ProblemKind::Expired)
+    });
+    let ledger = Ledger { timestamp: now_s(), wakes: Some(&IS_AWAKE), ..Ledger::default() };
+    read(&world.client(ledger, [gateway]).await, &world).await.unwrap();
+    assert_eq!(calls.lock().len(), 2);
 }
 
 #[tokio::test]

@@ -47,6 +47,8 @@ pub enum Conduct {
 /// What the ledger says to every question.
 #[derive(Clone, Copy, Default)]
 pub struct Ledger {
+    /// Its final block is a day old, until this is set and the next is final.
+    pub wakes: Option<&'static AtomicBool>,
     pub denies: bool,
     /// What it allows, it allows by revocable grants.
     pub is_revocable: bool,
@@ -256,16 +258,20 @@ impl Ledger {
         let zero = B256::ZERO;
         let number = |block: &Value| match block.as_str() {
             Some("latest") => head.load(Ordering::SeqCst),
-            Some("finalized") => FINALIZED,
+            Some("finalized") => {
+                FINALIZED + u64::from(self.wakes.is_some_and(|it| it.load(Ordering::SeqCst)))
+            }
             _ => height(block).unwrap(),
         };
         match call["method"].as_str().unwrap() {
             "ledger_getFinalizedHash" => json!(hash(number(&call["params"][0]))),
             "eth_getBlockByNumber" | "eth_getBlockByHash" => {
                 let number = number(&call["params"][0]);
+                let timestamp =
+                    self.timestamp - if self.wakes.is_some() && number <= FINALIZED { 86_400 } else { 0 };
                 json!({
                     "number": U256::from(number), "hash": hash(number), "parentHash": hash(number.saturating_sub(1)),
-                    "timestamp": U256::from(self.timestamp), "receiptsRoot": zero, "transactions": [],
+                    "timestamp": U256::from(timestamp), "receiptsRoot": zero, "transactions": [],
                 })
             }
             "eth_getLogs" => {

@@ -176,6 +176,8 @@ impl OpenBlock {
             self.body.iter().map(|executed| (&executed.raw_transaction, &executed.raw_receipt)).unzip();
         self.header.transactions_root = ordered_root(&transactions);
         self.header.receipts_root = ordered_root(&receipts);
+        // A permit dates itself by a block's hash, so nobody may foresee even an empty block's.
+        self.header.extra_data = [&self.header.extra_data[..], &rand::random::<[u8; 16]>()].concat().into();
         let mut block = Block::new(self.header, self.body, self.state);
         block.is_portable = !self.read_a_hash.into_inner();
         block

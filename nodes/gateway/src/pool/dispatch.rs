@@ -7,7 +7,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use veilpay_protocol::gateway::SealedShares;
+use veilpay_protocol::gateway::{Problem, ProblemKind, SealedShares};
 use veilpay_protocol::shares::{
     Acceptance, AskShares, MAX_BATCH_ASKS, MAX_BATCH_LIMBS, Refused, ShareAsk, Shares, Values,
 };
@@ -71,6 +71,8 @@ pub struct Asked {
     refused: NodeSet,
     /// Those of `refused` that say that it is not allowed, or that its values are not the accepted ones.
     doubting: NodeSet,
+    /// Those that say that its permit names no recent block, which only key nodes check.
+    outdated: NodeSet,
     is_retried: bool,
 }
 
@@ -190,7 +192,9 @@ impl Dispatcher {
             let is_behind = node.behind_at.is_some() || answers.contains(&Err(Refused::NotFinal));
             node.behind_at = Some(*finalized).filter(|&theirs| is_behind && theirs < call.finalized);
         }
-        if reply.is_none_or(|reply| reply.answers.iter().any(Result::is_err)) {
+        if reply.is_none_or(|reply| {
+            reply.answers.iter().any(|it| it.as_ref().is_err_and(|it| *it != Refused::Outdated))
+        }) {
             node.penalized_until_ms = now_ms + PENALTY_MS;
         }
         let pause_ms = PROBE_MS[usize::from(!node.is_up || node.behind_at.is_some())];
@@ -271,6 +275,18 @@ impl RequestPool {
                 // It is asked again once it is up, or has caught up.
                 None => {}
                 Some(Err(Refused::NotFinal)) if self.dispatcher.nodes[at].behind_at.is_some() => {}
+                // A reader can bring this about, so it costs the node its rank only once others have answered.
+                Some(Err(Refused::Outdated)) => {
+                    (asked.refused, asked.outdated) = (asked.refused.with(at), asked.outdated.with(at));
+                    if asked.outdated.len() > self.tolerated() {
+                        self.refuse(
+                            serial,
+                            Problem::new(ProblemKind::Expired, "the permit names no recent block"),
+                        );
+                        continue;
+                    }
+                    self.review_soon(serial, now_ms);
+                }
                 Some(answer) => {
                     asked.refused = asked.refused.with(at);
                     self.dispatcher.nodes[at].penalized_until_ms = now_ms + PENALTY_MS;
@@ -312,6 +328,11 @@ impl RequestPool {
             return;
         }
         entry.phase = Phase::Served;
+        entry
+            .asked
+            .outdated
+            .iter()
+            .for_each(|at| self.dispatcher.nodes[at].penalized_until_ms = now_ms + PENALTY_MS);
         self.stats.served(now_ms - entry.opened_ms, now_ms);
         self.backlogs[route.lane()].departures.on_served();
         self.screener.on_served(entry);

@@ -233,8 +233,14 @@ impl Fleet {
             self.steps.entry(due_ms + timeout_ms).or_default().push((place, Step::TimeOut));
         }
         let (session_key, expires_at) = (U256::from(place).into(), self.head + 3_000);
-        let permit =
-            Permit { account: reader, session_key, app: Address::ZERO, expires_at, gateways: B256::ZERO };
+        let permit = Permit {
+            account: reader,
+            session_key,
+            app: Address::ZERO,
+            expires_at,
+            gateways: B256::ZERO,
+            ..Permit::default()
+        };
         let (permit, answers) =
             (SignedPermit { permit, signature: Signature::default() }, NodeSet::default());
         let id = call(&self.network, permit, &handles, 0).key;

@@ -116,8 +116,24 @@ fn key_nodes_that_are_all_slow_are_not_asked_in_each_others_place() {
 }
 
 #[test]
+fn a_permit_has_expired_only_once_an_honest_key_node_says_that_its_block_is_outdated() {
+    for (count, refusal) in [(4, None), (5, Some(veilpay_protocol::gateway::ProblemKind::Expired))] {
+        let mut world = World::new();
+        let (id, asked) = old_value(&mut world);
+        world.conclude(asked[..count].to_vec(), &Err(Refused::Outdated));
+        world.serve();
+        assert_eq!((world.refusal(id), world.is_served(id)), (refusal, refusal.is_none()));
+    }
+}
+
+#[test]
 fn one_that_dies_or_refuses_or_sends_too_much_is_replaced_at_once_and_spared_for_two_seconds() {
-    for outcome in [None, Some(Err(Refused::Unavailable)), Some(Ok(Bytes::from(vec![0; 1 << 20])))] {
+    for outcome in [
+        None,
+        Some(Err(Refused::Unavailable)),
+        Some(Err(Refused::Outdated)),
+        Some(Ok(Bytes::from(vec![0; 1 << 20]))),
+    ] {
         let mut world = World::new();
         let (id, asked) = old_value(&mut world);
         world.is_up[asked[0]] = outcome.is_some();

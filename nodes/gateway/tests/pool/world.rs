@@ -219,7 +219,14 @@ impl World {
             )
         } else {
             let (account, session_key, expires_at) = (request.reader, request.public_key, request.expiry + 1);
-            let permit = Permit { account, session_key, app: Address::ZERO, expires_at, gateways: zero };
+            let permit = Permit {
+                account,
+                session_key,
+                app: Address::ZERO,
+                expires_at,
+                gateways: zero,
+                ..Permit::default()
+            };
             Call::direct(network, SignedPermit { permit, signature }, request.read(), skip, *hedge)
         };
         let call = call.unwrap();

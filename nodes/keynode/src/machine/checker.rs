@@ -37,13 +37,15 @@ pub(super) struct CheckedRead {
     pub job: Job,
     pub access: Access,
     pub proof: Proof,
+    /// Its permit has yet to be found current.
+    pub is_undated: bool,
 }
 
 /// Whether the reader may see the values.
 #[derive(Debug)]
 pub(super) enum Access {
     /// If its account has final, permanent grants.
-    IfGranted(Box<Session>, GrantKeys),
+    IfGranted(GrantKeys),
     /// If a final block has taken its request.
     IfTaken,
     /// Only a request on the ledger is ever public.
@@ -82,7 +84,7 @@ impl CheckedBatch {
     /// For each ask, in order. Whatever has not been established is refused.
     pub fn verdicts(&self) -> Vec<Result<Job, Refused>> {
         let verdict = |read: &CheckedRead| match (&read.access, &read.proof) {
-            (Access::Allowed { .. }, Proof::Holds) => Ok(read.job.clone()),
+            (Access::Allowed { .. }, Proof::Holds) if !read.is_undated => Ok(read.job.clone()),
             (&Access::Refused(refused), _) | (_, &Proof::Fails(refused)) => Err(refused),
             _ => Err(Refused::Unavailable),
         };
@@ -132,10 +134,7 @@ impl Checker {
         asks: &[Arc<ShareAsk>],
         accusations: &[Accusation],
     ) -> CheckedBatch {
-        let permits = asks.iter().filter_map(|ask| match &ask.warrant {
-            Warrant::Permit { permit, .. } => Some(*permit),
-            Warrant::Ledger(_) => None,
-        });
+        let permits = asks.iter().filter_map(|ask| ask.warrant.permit().copied());
         let mut sessions = self.sessions.check_all(network, &Vec::from_iter(permits)).into_iter();
         let check = |ask: &Arc<ShareAsk>| {
             let (id, access) = access(network, &ask.warrant, &mut sessions)
@@ -144,7 +143,12 @@ impl Checker {
                 Access::Refused(refused) => Proof::Fails(refused),
                 _ => proof(ask.warrant.handles(), &ask.values),
             };
-            CheckedRead { job: Job { id, ask: ask.clone() }, access, proof }
+            CheckedRead {
+                job: Job { id, ask: ask.clone() },
+                access,
+                proof,
+                is_undated: ask.warrant.permit().is_some(),
+            }
         };
         let accusations = accusations.iter().filter_map(|it| self.accusation(network, it)).collect();
         let mut batch =
@@ -201,7 +205,7 @@ fn access(
             let session = sessions.next()??;
             read.check_sizes().ok()?;
             let keys = GrantKeys::of(&permit.permit, read);
-            Some((read.id(session.id()), Access::IfGranted(session.into(), keys)))
+            Some((read.id(session.id()), Access::IfGranted(keys)))
         }
         Warrant::Ledger(request) => {
             request.read().check_sizes().ok()?;

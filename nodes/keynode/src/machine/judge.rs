@@ -8,22 +8,25 @@ use std::sync::Arc;
 
 use veilpay_protocol::shares::{Refused, Warrant};
 use veilpay_protocol::{B256, BatchId, Block, BlockId, ChainUpdate, Grantor, RequestId};
-use veilpay_reads::{Generations, LedgerIndex, Question, Roots, may_read};
+use veilpay_reads::{Generations, LedgerIndex, Question, Roots};
 
 use super::checker::{Access, CheckedBatch, CheckedRead, Proof};
+use super::recent::RecentBlocks;
 use super::{Bounds, Tally};
 
 /// Callers can fill these caches at no cost to themselves.
 const MAX_LOOKED_UP: u64 = 1 << 18;
 
 /// What a batch needs from the ledger's state.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct LookUp {
     /// The node's newest final block. Any later final block may answer too.
     pub block: BlockId,
     pub reads: Vec<Question>,
     /// The checkpoints whose roots are needed.
     pub batches: BTreeSet<BatchId>,
+    /// The heights of the blocks that permits name.
+    pub named: BTreeSet<u64>,
 }
 
 /// The ledger's answer to a [`LookUp`].
@@ -36,6 +39,8 @@ pub struct Findings {
     /// For each request, whether its values are public, if a block has taken it.
     pub taken: Vec<Option<bool>>,
     pub roots: BTreeMap<BatchId, B256>,
+    /// The ledger's blocks at those heights, with their timestamps.
+    pub named: Vec<(BlockId, u64)>,
 }
 
 #[derive(Debug)]
@@ -52,12 +57,15 @@ pub struct Judge {
     /// The newest final block that has answered for either.
     looked_up_at: u64,
     roots: Roots,
+    recent: RecentBlocks,
 }
 
 impl Judge {
     /// Starts after the block `finalized`, which has this timestamp. It needs nothing older.
     pub fn new(bounds: Bounds, finalized: BlockId, timestamp: u64) -> Self {
         let looked_up = bounds.grants.min(MAX_LOOKED_UP);
+        let mut recent = RecentBlocks::default();
+        recent.learn(finalized, timestamp);
         Self {
             finalized,
             timestamp,
@@ -67,6 +75,7 @@ impl Judge {
             taken: Generations::new(looked_up as usize / 4),
             looked_up_at: 0,
             roots: Roots::default(),
+            recent,
         }
     }
 
@@ -74,6 +83,7 @@ impl Judge {
         match update {
             ChainUpdate::Commit(block) => {
                 self.roots.learn(block);
+                self.recent.learn(block.id(), block.timestamp);
                 self.unfinal.push_back(block.clone());
             }
             ChainUpdate::Revert(block) => {
@@ -86,6 +96,7 @@ impl Judge {
                     self.timestamp = block.timestamp;
                     self.index.learn(&block);
                 }
+                self.recent.pass_time(self.timestamp);
             }
         }
     }
@@ -101,13 +112,15 @@ impl Judge {
     /// Settles what it can from memory, and says what else must be asked. `clock` is the node's, in Unix seconds.
     pub fn examine(&mut self, batch: &mut CheckedBatch, tally: &Tally, clock: u64) -> Option<LookUp> {
         batch.judged_at = self.looked_up_at;
-        let mut look_up = LookUp { block: self.finalized, reads: Vec::new(), batches: BTreeSet::new() };
+        let mut look_up = LookUp { block: self.finalized, ..LookUp::default() };
         for read in &mut batch.reads {
             self.check_proof(&mut read.proof, tally);
-            self.check_access(read, clock);
+            self.check_access(read);
+            let named = self.check_permit(read, clock);
             if matches!(read.access, Access::Refused(_)) || matches!(read.proof, Proof::Fails(_)) {
                 continue;
             }
+            look_up.named.extend(named);
             look_up.batches.extend(unknown_batches(&read.proof));
             look_up.reads.extend(match (&read.access, &read.job.ask.warrant) {
                 (Access::IfGranted(..), Warrant::Permit { permit, read }) => {
@@ -123,12 +136,13 @@ impl Judge {
             self.check_proof(proof, tally);
             look_up.batches.extend(unknown_batches(proof));
         }
-        (!look_up.reads.is_empty() || !look_up.batches.is_empty()).then_some(look_up)
+        (!look_up.reads.is_empty() || !look_up.batches.is_empty() || !look_up.named.is_empty())
+            .then_some(look_up)
     }
 
     /// Settles the rest. `findings` must answer `look_up`, which must be this batch's.
     pub fn conclude(&mut self, batch: &mut CheckedBatch, look_up: &LookUp, findings: Findings, clock: u64) {
-        let Findings { block, grantors, taken, roots } = findings;
+        let Findings { block, grantors, taken, roots, named } = findings;
         self.looked_up_at = self.looked_up_at.max(block);
         batch.judged_at = self.looked_up_at;
         let (mut grantors, mut taken) = (grantors.into_iter(), taken.into_iter());
@@ -138,12 +152,16 @@ impl Judge {
         for CheckedRead { job, access, .. } in asked {
             let handles = job.ask.warrant.handles();
             *access = match access {
-                Access::IfGranted(session, _) => {
-                    match grantors.next().flatten().filter(|it| it.len() == handles.len()) {
-                        Some(grantors) => {
-                            let account = session.permit().account;
-                            self.looked_up.confirm(account, handles, &grantors, block);
-                            verdict(may_read(session, self.time(clock)))
+                Access::IfGranted(_) => {
+                    match grantors
+                        .next()
+                        .flatten()
+                        .filter(|it| it.len() == handles.len())
+                        .zip(job.ask.warrant.permit())
+                    {
+                        Some((grantors, signed)) => {
+                            self.looked_up.confirm(signed.permit.account, handles, &grantors, block);
+                            Access::Allowed { is_public: false }
                         }
                         None => Access::Refused(lacking),
                     }
@@ -154,6 +172,13 @@ impl Judge {
                 Access::Allowed { .. } | Access::Refused(_) => continue,
             };
         }
+        named.into_iter().for_each(|(block, timestamp)| self.recent.learn(block, timestamp));
+        self.recent.pass_time(self.timestamp);
+        for read in batch.reads.iter_mut().filter(|read| !matches!(read.proof, Proof::Fails(_))) {
+            if self.check_permit(read, clock).is_some() {
+                read.access = Access::Refused(Refused::Outdated);
+            }
+        }
         self.roots.extend(&roots);
         for proof in batch.proofs() {
             if let Proof::IfRecorded(claimed) = proof {
@@ -162,13 +187,31 @@ impl Judge {
         }
     }
 
-    fn check_access(&mut self, CheckedRead { job, access, .. }: &mut CheckedRead, clock: u64) {
-        let time = self.time(clock);
+    /// Gives the height of the block that its permit names, if the ledger has to be asked for that.
+    fn check_permit(&self, read: &mut CheckedRead, clock: u64) -> Option<u64> {
+        let permit =
+            read.job.ask.warrant.permit().filter(|_| !matches!(read.access, Access::Refused(_)))?.permit;
+        // No block may come to say that a permit has expired, and a clock that is slow must not keep one alive.
+        let time = self.timestamp.max(clock);
+        // The ledger may have answered from a later final block than the node's own.
+        let answered =
+            self.unfinal.iter().find(|block| block.number == self.looked_up_at).map(|it| it.timestamp);
+        let granted_by =
+            answered.unwrap_or(if self.looked_up_at > self.head() { time } else { self.timestamp });
+        match self.recent.has(permit.block(), granted_by) {
+            _ if !permit.is_current(time) => read.access = Access::Refused(Refused::NotAllowed),
+            Some(false) => read.access = Access::Refused(Refused::Outdated),
+            Some(true) => read.is_undated = false,
+            None => return Some(permit.block_number),
+        }
+        None
+    }
+
+    fn check_access(&mut self, CheckedRead { job, access, .. }: &mut CheckedRead) {
         let known = match access {
-            Access::IfGranted(session, _) if !session.permit().is_current(time) => Some(verdict(false)),
-            Access::IfGranted(session, keys) => {
+            Access::IfGranted(keys) => {
                 let granted = self.index.granted(keys).or_else(|| self.looked_up.granted(keys));
-                granted.map(|_| verdict(may_read(session, time)))
+                granted.map(|_| Access::Allowed { is_public: false })
             }
             Access::IfTaken => {
                 let recent = self.index.requested(job.id).map(|allowed| allowed.request.is_public);
@@ -198,15 +241,6 @@ impl Judge {
             Proof::IfSigned(_) | Proof::Holds | Proof::Fails(_) => {}
         }
     }
-
-    /// No block may come to say that a permit has expired, and a clock that is slow must not keep one alive.
-    fn time(&self, clock: u64) -> u64 {
-        self.timestamp.max(clock)
-    }
-}
-
-fn verdict(is_allowed: bool) -> Access {
-    if is_allowed { Access::Allowed { is_public: false } } else { Access::Refused(Refused::NotAllowed) }
 }
 
 fn unknown_batches(proof: &Proof) -> impl Iterator<Item = BatchId> {

@@ -13,6 +13,7 @@
 mod ballot;
 mod checker;
 mod judge;
+mod recent;
 mod tally;
 mod votes;
 

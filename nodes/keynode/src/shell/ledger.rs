@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
+use futures::future::try_join_all;
 use metrics::{counter, histogram};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -37,11 +38,12 @@ impl LedgerState {
     pub async fn look_up(&self, look_up: &LookUp, payer: Payer, class: Class) -> Result<Findings, RpcError> {
         let rpc =
             self.callers.lock().entry((payer, class)).or_insert_with(|| self.rpc.with_own_limit()).clone();
-        let (findings, roots) = tokio::try_join!(
+        let (findings, roots, named) = tokio::try_join!(
             self.check_access(&rpc, look_up),
-            rpc.recorded_roots(self.contracts.checkpoints, &look_up.batches)
+            rpc.recorded_roots(self.contracts.checkpoints, &look_up.batches),
+            try_join_all(look_up.named.iter().map(|&number| block_at(&rpc, number)))
         )?;
-        Ok(Findings { roots, ..findings })
+        Ok(Findings { roots, named: named.into_iter().flatten().collect(), ..findings })
     }
 
     /// All that is checked here holds for good, so any later final block may say it. One has to, if this node is further
@@ -73,7 +75,7 @@ impl LedgerState {
                     .zip(later.taken)
                     .map(|(own, later)| Some(own? & later?))
                     .collect(),
-                roots: BTreeMap::new(),
+                ..Findings::default()
             }
         };
         histogram!("veilpay_keynode_access_check_seconds").record(asked_at.elapsed());
@@ -121,6 +123,15 @@ impl LedgerState {
         }
         let header = Arc::new(self.rpc.header(Tag::Hash(block.hash)).await?);
         Ok(self.checked_at.lock().insert(header).clone())
+    }
+}
+
+/// Of any fork. A reader chooses the height, so an endpoint that objects to it must not fail the rest of the batch.
+async fn block_at(rpc: &Rpc, number: u64) -> Result<Option<(BlockId, u64)>, RpcError> {
+    let params = serde_json::json!([format!("{number:#x}"), false]);
+    match rpc.request::<Option<Header>>("eth_getBlockByNumber", params).await {
+        Err(error) if !error.is_an_answer() => Err(error),
+        header => Ok(header.ok().flatten().map(|it| (it.id(), it.timestamp))),
     }
 }
 
@@ -173,8 +184,7 @@ mod tests {
             for _ in 0..made {
                 let (ledger, read) = (ledger.clone(), Read::new(vec![Handle(B256::ZERO)]).to_abi(reader));
                 let reads = vec![Question { read, request: None, app: None }];
-                let look_up =
-                    LookUp { block: BlockId { number: 0, hash: B256::ZERO }, reads, batches: [].into() };
+                let look_up = LookUp { reads, ..LookUp::default() };
                 tasks.spawn(async move { ledger.look_up(&look_up, payer, class).await });
             }
             let arrive = async {

@@ -1,9 +1,10 @@
 //! A direct read is answered only under a current permit, and only if permanent grants allow it in a final block.
 
 use proptest::prelude::*;
-use veilpay_protocol::permit::{PERMIT_LIFETIME_S, Permit};
+use veilpay_keynode::Findings;
+use veilpay_protocol::permit::{NAMED_BLOCK_LIFETIME_S, PERMIT_LIFETIME_S, Permit};
 use veilpay_protocol::shares::{Refused, ShareAsk, Warrant};
-use veilpay_protocol::{ANYONE, Address, Event, Grantor, Identity, Network, PermanentGrant};
+use veilpay_protocol::{ANYONE, Address, B256, BlockId, Event, Grantor, Identity, Network, PermanentGrant};
 use veilpay_reads::Question;
 
 use crate::world::{APP, EXPIRES_AT, FIRM, World, grant, handles, identity, permit, reader, request};
@@ -39,7 +40,9 @@ fn a_ledger_that_gives_no_answer_allows_nothing_and_holds_up_no_other_read_of_th
     let mut world = with([grant(&[10])], true);
     world.commit_final([grant(&[11])]);
     world.is_ledger_down = true;
-    let verdicts = world.hear(0, &[10, 11].map(|n| world.direct(&[n], &[])), &[]).verdicts();
+    let permit = permit().after(world.chain[1].id());
+    let verdicts =
+        world.hear(0, &[10, 11].map(|n| world.under(permit, &reader(), &[n], &[])), &[]).verdicts();
     assert!(matches!(verdicts[..], [Err(Refused::Unavailable), Ok(_)]));
 }
 
@@ -135,6 +138,56 @@ fn a_permit_expires_by_the_final_block_or_by_the_clock_and_counts_only_in_its_la
         let early = world.under(early, &reader(), &[10], &[]);
         assert!(is_refused(&mut world, &early));
     }
+}
+
+/// A read of the value 11, under a permit that is current by the clock and names this block.
+fn naming(world: &World, number: u64, hash: B256) -> ShareAsk {
+    let permit = Permit { expires_at: world.clock + 60, ..permit() }.after(BlockId { number, hash });
+    world.under(permit, &reader(), &[11], &[])
+}
+
+#[test]
+fn a_permit_that_was_signed_for_a_later_hour_opens_no_later_pay() {
+    for (is_old, later_s) in [false, true].into_iter().flat_map(|it| [0, 1, 86_400].map(|s| (it, s))) {
+        let mut world = with([], false);
+        world.clock = NAMED_BLOCK_LIFETIME_S + later_s;
+        world.commit_at(world.clock, [grant(&[11])]);
+        world.finalize(2);
+        is_old.then(|| world.restart());
+        let verdict = |world: &mut World, number, hash| world.ask(&naming(world, number, hash)).map(drop);
+        let expected = if later_s == 0 { Ok(()) } else { Err(Refused::Outdated) };
+        for _ in 0..2 {
+            assert_eq!(verdict(&mut world, 1, B256::ZERO), expected);
+            // All that a page can do about a later block is to guess.
+            for (number, hash) in [(2, B256::repeat_byte(1)), (3, B256::ZERO), (u64::MAX, B256::ZERO)] {
+                assert_eq!(verdict(&mut world, number, hash), Err(Refused::Outdated));
+            }
+            assert_eq!(verdict(&mut world, 2, B256::ZERO), Ok(()));
+        }
+    }
+}
+
+#[test]
+fn nor_at_a_node_whose_ledger_holds_that_pay_final_before_it_does() {
+    for has_the_block in [false, true] {
+        let mut world = with([], false);
+        world.clock = 86_400;
+        has_the_block.then(|| world.commit_at(world.clock, [grant(&[11])]));
+        let mut batch = world.checker.check(&world.network, 0, &[naming(&world, 1, B256::ZERO).into()], &[]);
+        let look_up = world.judge.examine(&mut batch, &world.tally, world.clock).unwrap();
+        let findings = Findings { block: 2, grantors: vec![Some(vec![FIRM])], ..Findings::default() };
+        world.judge.conclude(&mut batch, &look_up, findings, world.clock);
+        assert_eq!(batch.verdicts(), [Err(Refused::Outdated)]);
+        assert_eq!(world.ask(&naming(&world, 1, B256::ZERO)), Err(Refused::Outdated));
+    }
+}
+
+#[test]
+fn the_last_block_of_an_idle_chain_serves_however_old_it_is_and_one_that_cannot_be_checked_does_not() {
+    let mut world = with([grant(&[11])], false);
+    (world.clock, world.is_ledger_down) = (1_000 * NAMED_BLOCK_LIFETIME_S, true);
+    assert!(world.ask(&naming(&world, 1, B256::ZERO)).is_ok());
+    assert_eq!(world.ask(&naming(&world, 2, B256::ZERO)), Err(Refused::Unavailable));
 }
 
 #[test]

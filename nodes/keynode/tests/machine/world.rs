@@ -81,13 +81,7 @@ pub fn grant(list: &[u64]) -> Event {
 
 pub fn permit() -> Permit {
     let session_key = SessionKey::from_bytes(&READER_SECRET).public_key().into();
-    Permit {
-        account: reader().address(),
-        session_key,
-        app: Address::ZERO,
-        expires_at: EXPIRES_AT,
-        gateways: B256::ZERO,
-    }
+    Permit { account: reader().address(), session_key, expires_at: EXPIRES_AT, ..Permit::default() }
 }
 
 /// Each `nonce` gives another id.
@@ -139,8 +133,12 @@ impl World {
 
     /// A block's timestamp is its number.
     pub fn commit(&mut self, events: impl IntoIterator<Item = Event>) {
+        self.commit_at(self.head() + 1, events);
+    }
+
+    pub fn commit_at(&mut self, timestamp: u64, events: impl IntoIterator<Item = Event>) {
         let (number, hash, events) = (self.head() + 1, B256::ZERO, events.into_iter().collect());
-        let block = Arc::new(Block { number, hash, parent: hash, timestamp: number, events });
+        let block = Arc::new(Block { number, hash, parent: hash, timestamp, events });
         self.chain.push(block.clone());
         self.judge.on_chain(&ChainUpdate::Commit(block));
     }
@@ -245,12 +243,17 @@ impl World {
         read.handles.iter().map(|handle| Some(grantor(handle)?.grantor)).collect()
     }
 
-    fn findings(&mut self, LookUp { block, reads, batches }: &LookUp) -> Findings {
+    fn findings(&mut self, LookUp { block, reads, batches, named }: &LookUp) -> Findings {
         (self.checks, self.roots_asked) = (self.checks + reads.len(), self.roots_asked + batches.len());
         let requests = || self.chain[..=block.number as usize].iter().flat_map(|block| block.requests());
         let taken = |id| requests().find(|it| it.id == id).map(|it| it.is_public);
         Findings {
             block: block.number,
+            named: named
+                .iter()
+                .filter_map(|&at| self.chain.get(at as usize))
+                .map(|it| (it.id(), it.timestamp))
+                .collect(),
             grantors: reads
                 .iter()
                 .filter(|it| it.request.is_none())

@@ -76,7 +76,7 @@ impl KeyNodeFront {
     }
 
     fn record_permit(&self, id: RequestId, &SignedPermit { permit, signature }: &SignedPermit, read: &Read) {
-        let Permit { account, session_key, app, expires_at, gateways } = permit;
+        let Permit { account, session_key, app, expires_at, block_number, block_hash, gateways } = permit;
         if self.notebook.direct_requests.lock().is_new((id, signature)) {
             self.notebook.recorder.record(Record::Direct(DirectRequest {
                 id,
@@ -86,6 +86,8 @@ impl KeyNodeFront {
                 session_key,
                 app,
                 expires_at,
+                block_number,
+                block_hash,
                 gateways,
                 signature: signature.0.into(),
             }));

@@ -80,7 +80,9 @@ impl Scene {
 
     fn want(&self, number: u64) -> Warrant {
         let expires_at = UNIX_EPOCH.elapsed().unwrap().as_secs() + 1800;
-        let permit = *ReadSession::new(&self.network, &identity(2), Address::ZERO, expires_at).permit();
+        let permit =
+            *ReadSession::new(&self.network, &identity(2), Address::ZERO, expires_at, Default::default())
+                .permit();
         Warrant::Permit { permit, read: Read::new(vec![handle(number)]) }
     }
 

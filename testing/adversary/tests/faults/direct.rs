@@ -25,7 +25,7 @@ use veilpay_protocol::permit::Permit;
 use veilpay_protocol::shares::{Claim, Refused, ShareAsk, Values, Warrant};
 use veilpay_protocol::wire::AskValues;
 use veilpay_protocol::{
-    Address, B256, BatchId, Class, Handle, Identity, MAX_GRANTS, MAX_REQUEST_HANDLES, Read, Request,
+    Address, B256, BatchId, BlockId, Class, Handle, Identity, MAX_GRANTS, MAX_REQUEST_HANDLES, Read, Request,
 };
 use veilpay_scenario::Fate;
 use veilpay_scenario::FaultKind::{self, Freeze, Lie, Pause};
@@ -57,6 +57,8 @@ struct Bench {
     /// For each key node: a gateway's way to it, and a stranger's.
     callers: Vec<[Peer; 2]>,
     evidence: Evidence,
+    /// The final block that permits name.
+    named: BlockId,
 }
 
 fn stranger() -> Identity {
@@ -81,7 +83,8 @@ impl Bench {
             amounts.push((input.handle, value.into()));
         }
         let stored = user.sender.send(Tx::call(contract, &storeCall { inputs })).await.unwrap();
-        let block = stored.finalized().await.unwrap().block.number;
+        let named = stored.finalized().await.unwrap().block;
+        let block = named.number;
         let amounts = amounts.into_iter().map(|(handle, value)| Sum { handle, value, block }).collect();
 
         let gateway = Arc::new(scene.net().identity(NodeId::gateway(0)).clone());
@@ -92,7 +95,7 @@ impl Bench {
             ]
         });
         let (callers, evidence) = (callers.collect(), Evidence::start(network));
-        Self { callers, evidence, scene, contract, amounts }
+        Self { callers, evidence, scene, contract, amounts, named }
     }
 
     fn reader(&self) -> Address {
@@ -135,6 +138,8 @@ impl Bench {
             session_key: SessionKey::generate(&mut rand::thread_rng()).public_key().into(),
             app: Address::ZERO,
             expires_at: UNIX_EPOCH.elapsed().unwrap().as_secs() + 1800,
+            block_number: self.named.number,
+            block_hash: self.named.hash,
             gateways: B256::ZERO,
         }
     }

@@ -354,11 +354,14 @@ export class Load {
     this.intruder.show(id, { ledger: message })
 
     // The same, under a permit with the same flaw.
+    const named = must(this.record.finality.at(-1))
     const permit = {
       account: reader.address,
       sessionKey: message.publicKey,
       app: zeroAddress,
       expiresAt: message.expiry - 600n,
+      blockNumber: BigInt(named.block),
+      blockHash: named.hash,
       gateways: word(0n),
     }
     const signed = { permit, signature: await sign(typed(network, 'ReadPermit', permit)) }

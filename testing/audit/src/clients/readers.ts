@@ -38,7 +38,7 @@ function plusOne(ciphertext: Hex) {
 /** What a gateway would show key nodes for each of a call's reads. */
 function warrantsOf(body: string): Warrant[] {
   const { direct, ledger } = JSON.parse(body, (name, value) =>
-    /^expir/.test(name) ? BigInt(value) : value,
+    /^expir|^blockNumber/.test(name) ? BigInt(value) : value,
   ).ask
   if (direct)
     return direct.reads.map(({ handles, grants, fold }: { [name: string]: never }) => ({

@@ -11,8 +11,7 @@ use crate::history::Ground;
 use crate::signature::{Domain, signer, word};
 use crate::{DirectRequest, History};
 
-const PERMIT_TYPE: &str =
-    "ReadPermit(address account,bytes32 sessionKey,address app,uint64 expiresAt,bytes32 gateways)";
+const PERMIT_TYPE: &str = "ReadPermit(address account,bytes32 sessionKey,address app,uint64 expiresAt,uint64 blockNumber,bytes32 blockHash,bytes32 gateways)";
 /// A share leaves some time after its permit was looked at.
 const LEAVES_WITHIN_S: u64 = 60;
 
@@ -65,14 +64,26 @@ impl<'a> DirectRule<'a> {
 
 /// Whether the reader signed the permit, and the id is that of this read under it.
 fn is_signed(request: &DirectRequest, domain: &Domain) -> bool {
-    let DirectRequest { id, reader, handles, is_folded, session_key, app, expires_at, gateways, signature } =
-        request;
+    let DirectRequest {
+        id,
+        reader,
+        handles,
+        is_folded,
+        session_key,
+        app,
+        expires_at,
+        gateways,
+        signature,
+        ..
+    } = request;
     let permit = domain.hash(&[
         keccak256(PERMIT_TYPE),
         reader.into_word(),
         *session_key,
         app.into_word(),
         word(*expires_at),
+        word(request.block_number),
+        request.block_hash,
         *gateways,
     ]);
     let start =

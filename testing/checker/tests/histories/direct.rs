@@ -22,10 +22,23 @@ const EXPIRES_AT: u64 = 3000;
 fn signed_by(signer: &Identity, story: &Story) -> DirectRequest {
     let (reader, handles) = (reader().address(), vec![story.net, story.salary]);
     let (session_key, app, expires_at, gateways) = (OTHER, Address::ZERO, EXPIRES_AT, B256::repeat_byte(1));
-    let permit = Permit { account: reader, session_key, app, expires_at, gateways };
+    let (block_number, block_hash) = (1, B256::repeat_byte(2));
+    let permit = Permit { account: reader, session_key, app, expires_at, block_number, block_hash, gateways };
     let id = Read::new(handles.iter().copied().map(Handle).collect()).id(permit.id(&network()));
     let signature = permit.sign(&network(), signer).signature.0.into();
-    DirectRequest { id, reader, handles, is_folded: true, session_key, app, expires_at, gateways, signature }
+    DirectRequest {
+        id,
+        reader,
+        handles,
+        is_folded: true,
+        session_key,
+        app,
+        expires_at,
+        block_number,
+        block_hash,
+        gateways,
+        signature,
+    }
 }
 
 fn honest() -> Story {

@@ -114,3 +114,11 @@ fn waves_of_conflicting_transactions_give_exactly_what_running_them_one_by_one_d
     }
     assert!(outcomes.iter().all(|count| *count > 1_000), "reverted, succeeded and invalid: {outcomes:?}");
 }
+
+#[test]
+fn no_blocks_hash_can_be_foreseen() {
+    let (folder, stamp) = (tempfile::tempdir().unwrap(), Stamp { sequence: 1, floor: 0 });
+    let genesis = genesis::block(&Args::local(folder.path())).unwrap();
+    let [first, second] = [(); 2].map(|()| OpenBlock::new(&genesis, stamp, 0).seal());
+    assert!(first.hash != second.hash && first.stamp == stamp);
+}

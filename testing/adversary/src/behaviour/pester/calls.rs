@@ -116,8 +116,10 @@ impl Targets {
     fn forbidden_reads(&self, network: &Network) -> Option<AskShares> {
         let expires_at = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() + PERMIT_LIFETIME_S / 2;
         let reader = Identity::generate(&mut rand::thread_rng());
+        // One that the node does not have, and so asks the ledger for as well.
+        let block = veilpay_protocol::BlockId { number: u32::MAX.into(), ..Default::default() };
         self.full_batch(|handles| {
-            let permit = *ReadSession::new(network, &reader, Address::ZERO, expires_at).permit();
+            let permit = *ReadSession::new(network, &reader, Address::ZERO, expires_at, block).permit();
             Warrant::Permit { permit, read: Read::new(handles) }
         })
     }
