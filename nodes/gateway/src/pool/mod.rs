@@ -195,6 +195,7 @@ impl Entry {
 enum Timer {
     Review,
     HeadStartEnds,
+    Rescreen,
 }
 
 /// Times are milliseconds on any clock that never runs backward.
@@ -349,6 +350,7 @@ impl RequestPool {
             self.timers.pop_first();
             match (timer, self.entries.get(&serial).map(|entry| entry.phase)) {
                 (Timer::Review, Some(_)) => self.review(serial, now_ms),
+                (Timer::Rescreen, Some(Phase::Searching(_))) => self.start_over(serial, 0, now_ms),
                 (Timer::HeadStartEnds, Some(Phase::Held)) => self.queue_copy(serial),
                 _ => {}
             }

@@ -8,7 +8,7 @@ use veilpay_reads::Question;
 
 use super::admission::Allowance;
 use super::unscreened::Unscreened;
-use super::{Action, Basis, Entry, RequestPool, Serial, Way};
+use super::{Action, Basis, Entry, RequestPool, Serial, Timer, Way};
 use crate::departures::FRESH_MS;
 
 /// Keeps one screening within the gas that public endpoints allow an `eth_call`.
@@ -20,6 +20,9 @@ const MAX_SCREENINGS: usize = 32;
 const PACE_MS: u64 = 4_000;
 const BENEFIT_LIMBS: u64 = 8 * LIMBS_PER_SCREENING;
 const LEAVING_BENEFIT_LIMBS: u64 = LIMBS_PER_SCREENING / 4;
+/// A verdict may be that of a fork which the gateway never follows, and so never sees reverted. A read that rests on no
+/// more, and has no values after this long, is screened again.
+const RESCREEN_MS: u64 = 15_000;
 
 #[derive(Debug)]
 pub struct Screening {
@@ -79,6 +82,8 @@ struct Judged {
     verdict: Verdict,
     block: u64,
     is_final: bool,
+    /// The gateway's, when it asked.
+    finalized: u64,
 }
 
 impl Screener {
@@ -120,7 +125,11 @@ impl RequestPool {
         }
         for ((serial, way), verdict) in std::mem::take(&mut screening.reads).into_iter().zip(given.verdicts) {
             if way.request_id().is_none() && verdict.is_allowed && verdict.is_permanent {
-                self.apply_verdict(serial, Judged { verdict, block: given.block, is_final: true }, now_ms);
+                self.apply_verdict(
+                    serial,
+                    Judged { verdict, block: given.block, is_final: true, finalized: given.block },
+                    now_ms,
+                );
             } else if self.entries.contains_key(&serial) && !self.admit_if_known(serial, now_ms) {
                 screening.reads.push((serial, way));
             }
@@ -137,7 +146,11 @@ impl RequestPool {
         };
         self.screener.screened_limbs += screening.limbs as f64;
         for ((serial, _), verdict) in screening.reads.into_iter().zip(verdicts) {
-            self.apply_verdict(serial, Judged { verdict, block, is_final: false }, now_ms);
+            self.apply_verdict(
+                serial,
+                Judged { verdict, block, is_final: false, finalized: screening.finalized },
+                now_ms,
+            );
         }
     }
 
@@ -187,7 +200,7 @@ impl RequestPool {
         (!screening.reads.is_empty()).then_some(screening)
     }
 
-    fn judge(&mut self, serial: Serial, Judged { verdict, block, is_final }: Judged, now_ms: u64) {
+    fn judge(&mut self, serial: Serial, Judged { verdict, block, is_final, finalized }: Judged, now_ms: u64) {
         let Verdict { is_allowed, is_permanent, is_public, grantors, requested_at } = verdict;
         let allowance = match (&self.entries[&serial].call.way, requested_at) {
             (Way::Direct(_), _) if is_allowed && is_permanent => {
@@ -215,7 +228,12 @@ impl RequestPool {
             }
         };
         match allowance {
-            Ok(allowance) => self.admit(serial, allowance, now_ms),
+            Ok(allowance) => {
+                if matches!(allowance.basis, Basis::Grant(at) | Basis::Ledger(Some(at)) if at >= finalized) {
+                    self.timers.insert((now_ms + RESCREEN_MS, serial, Timer::Rescreen));
+                }
+                self.admit(serial, allowance, now_ms)
+            }
             Err((kind, message)) => self.refuse(serial, Problem::new(kind, message)),
         }
     }

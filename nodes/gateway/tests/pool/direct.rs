@@ -54,6 +54,22 @@ fn a_grant_that_only_the_ledgers_head_shows_is_waited_for_until_that_is_final() 
 }
 
 #[test]
+fn a_read_that_only_a_fork_allowed_is_refused_though_the_gateway_never_saw_that_fork() {
+    let mut world = World::new();
+    let call = world.request();
+    world.operators.uncomputed.extend(&call.request.handles);
+    let id = world.call(&call);
+    world.pass(POLL_MS);
+    let verdicts = Verdicts { block: 3, verdicts: vec![permanent(FIRM)] };
+    world.pool.on_screened(world.screenings.remove(0), Some(verdicts), world.now_ms);
+    world.commit_empty(3);
+    world.finalize(3);
+    world.pass(20_000);
+    world.screen(stranger());
+    assert_eq!(world.refusal(id), Some(ProblemKind::Denied));
+}
+
+#[test]
 fn a_verdict_from_a_block_that_has_not_come_yet_waits_for_it() {
     let (block, call) = World::new().pay(handle(1));
     let mut world = World::new();
