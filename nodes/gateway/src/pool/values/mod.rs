@@ -55,6 +55,8 @@ struct Search {
     /// Operators that hold its want for an earlier search of the same list.
     told_before: NodeSet,
     votes: Vec<KeptVote>,
+    /// Those who have cast any. With thousands of searches open, looking through their votes is slow.
+    voters: NodeSet,
     /// What a quorum has voted for.
     accepted: Option<Digest>,
     fetching: Fetching,
@@ -202,6 +204,7 @@ impl Finder {
             want: None,
             told_before: NodeSet::default(),
             votes: Vec::new(),
+            voters: NodeSet::default(),
             accepted: None,
             fetching: Fetching::Idle,
             tried: NodeSet::default(),

@@ -186,8 +186,10 @@ impl Finder {
     pub(super) fn on_reseated(&mut self, operator: usize) {
         self.accused[operator] = 0;
         self.sources.iter_mut().for_each(|sources| sources.forgive(operator));
-        let undecided = self.searches.values_mut().filter(|search| search.accepted.is_none());
-        undecided.for_each(|search| search.votes.retain(|vote| vote.operator != operator));
+        for search in self.searches.values_mut().filter(|search| search.accepted.is_none()) {
+            search.votes.retain(|vote| vote.operator != operator);
+            search.voters = search.voters.without(operator);
+        }
     }
 
     /// The values of `name` must have been found, and the vote must be for others.
@@ -207,32 +209,44 @@ impl Finder {
     /// neither take a vote back nor bury it. Returns whether this is its first.
     fn cast(&mut self, id: SearchId, votes: &OperatorVotes, at: usize, now_ms: u64) -> bool {
         let (quorum, search, digest) = (self.quorum, self.search(id), votes.signed.votes[at].digest);
-        let own = |vote: &KeptVote| vote.operator == votes.operator;
-        let (first, last) = (search.votes.iter().position(own), search.votes.iter().rposition(own));
-        let mut kept = [first, last].into_iter().flatten().map(|place| search.votes[place].digest);
-        if kept.any(|kept| kept == digest) || first != last && search.accepted.is_some() {
-            return false;
+        let is_first = !search.voters.contains(votes.operator);
+        search.voters = search.voters.with(votes.operator);
+        if search.accepted == Some(digest) || !is_first && !search.make_room_for(votes.operator, digest) {
+            return is_first;
         }
-        last.filter(|_| first != last).inspect(|&second| _ = search.votes.remove(second));
         search.votes.reserve_exact(quorum.saturating_sub(search.votes.len()));
         search.votes.push(votes.keep(at));
-        if search.class == Class::Awaited && search.accepted.is_none() {
-            let voters = search.voters_of(digest);
-            self.note_progress(voters, now_ms);
+        let is_awaited = search.class == Class::Awaited;
+        let is_counted = search.accepted.is_none() && (is_awaited || search.voters.len() >= quorum);
+        let agreeing = if is_counted { search.voters_of(digest) } else { NodeSet::default() };
+        if is_awaited {
+            self.note_progress(agreeing, now_ms);
         }
-        let search = self.search(id);
-        if search.accepted.is_none() && search.voters_of(digest).len() >= quorum {
+        if agreeing.len() >= quorum {
+            let search = self.search(id);
             (search.accepted, search.tried) = (Some(digest), NodeSet::default());
             self.cancel_want(id);
             self.begin_round(id);
         } else {
             self.pause(id, now_ms);
         }
-        first.is_none()
+        is_first
     }
 }
 
 impl super::Search {
+    /// For a further vote of this operator. Returns whether that is to be kept.
+    fn make_room_for(&mut self, operator: usize, digest: Digest) -> bool {
+        let own = |vote: &KeptVote| vote.operator == operator;
+        let (first, last) = (self.votes.iter().position(own), self.votes.iter().rposition(own));
+        let mut kept = [first, last].into_iter().flatten().map(|place| self.votes[place].digest);
+        if kept.any(|kept| kept == digest) || first != last && self.accepted.is_some() {
+            return false;
+        }
+        last.filter(|_| first != last).inspect(|&second| _ = self.votes.remove(second));
+        true
+    }
+
     pub(super) fn voters_of(&self, digest: Digest) -> NodeSet {
         let votes = self.votes.iter().filter(|vote| vote.digest == digest);
         votes.fold(NodeSet::default(), |voters, vote| voters.with(vote.operator))
