@@ -152,9 +152,11 @@ fn url(address: SocketAddr) -> String {
 
 /// Writes a certificate that this process trusts.
 fn certify(certificate: PathBuf, key: PathBuf) -> Result<TlsFiles> {
-    let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()])?;
-    std::fs::write(&certificate, made.cert.pem())?;
-    std::fs::write(&key, made.signing_key.serialize_pem())?;
+    // The library's default is P-384, whose signature costs more than all the rest of a read.
+    let pair = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+    let made = rcgen::CertificateParams::new(["127.0.0.1".to_owned()])?.self_signed(&pair)?;
+    std::fs::write(&certificate, made.pem())?;
+    std::fs::write(&key, pair.serialize_pem())?;
     tls::trust(&certificate)?;
     Ok(TlsFiles { certificate, key })
 }
