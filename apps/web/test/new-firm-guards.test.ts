@@ -473,8 +473,8 @@ test('an employer is warned before a file that the quota would not cover, and ma
     functionName: 'setQuota',
     args: [boss.address, 300n, 0n],
   })
-  // Two payments and their funding take 1.915, and the proofs and instalments of both debts the rest.
-  await see(card(page, 'Pay run'), 'This takes 2.77 core-seconds, and the quota has 0.3.')
+  // Two payments and their funding take 1.94, and the proofs and instalments of both debts the rest.
+  await see(card(page, 'Pay run'), 'This takes 2.795 core-seconds, and the quota has 0.3.')
   await send(page, 'Pay run')
   expect(await outcomeOf(card(page, 'Pay run'))).toContain('final and due')
 })

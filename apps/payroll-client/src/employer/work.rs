@@ -29,6 +29,7 @@ const RESERVES_CHARGED: Work = Work { adds: 4, muls: 1, inputs: 0 };
 const LEAST_PER_STEP: usize = 4;
 // `Requests.sol`. It is sent again if the last batch could not ask for the funding.
 const WITNESS: Work = Work { adds: 5, muls: 1, inputs: 2 };
+const CHECK: Work = Work { adds: 0, muls: 1, inputs: 0 };
 /// Taking deposits in, and working out the payees' shares.
 const SHARES: Work = Work { adds: 80, muls: 9, inputs: 0 };
 /// For each kind of run, the parts of its withholdings that wait for a sum of several workers.
@@ -115,7 +116,7 @@ impl<H: Host> Employer<H> {
 
     /// A backed firm shows its reserves, and the sums of each kind of run that is due.
     async fn and_funding(&self, work: Work, are_itemised: &[bool]) -> Result<Work, Error> {
-        let summary = self.firm.summary().await?;
+        let (summary, work) = (self.firm.summary().await?, work.and(CHECK, 1));
         if summary.token.is_zero() {
             return Ok(work.and(WITNESS, 1));
         }

@@ -99,7 +99,7 @@ async fn a_worker_is_paid_sends_a_part_and_withdraws_the_rest_and_every_dollar_h
     let published =
         client.decrypt(&stranger, &Vec::from_iter(checks.into_iter().map(Handle))).unfolded().await.unwrap();
     let limbs = published.values.into_iter().flat_map(|it| it.limbs.unwrap());
-    assert_eq!(Vec::from_iter(limbs), [0; 2 + 8 + 1], "a check is folded into one limb");
+    assert_eq!(Vec::from_iter(limbs), [0; 3], "each funding has one check, of one limb");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -28,7 +28,7 @@ async fn a_file_that_exceeds_the_quota_is_warned_of_and_then_done_in_full() {
 
     desk.set_quota("0.4").await;
     let pay = "pay pay.csv --period 2027-01";
-    assert_shows(&desk.boss(&format!("{pay} --check-quota")).await.json(), &[("/shortfall/cost_ms", "745")]);
+    assert_shows(&desk.boss(&format!("{pay} --check-quota")).await.json(), &[("/shortfall/cost_ms", "770")]);
     let paid = desk.boss(pay).await;
     assert!(paid.stderr.contains("Waiting will not make it fit"), "{paid:?}");
     assert_eq!(paid.json()["now"], 2, "checking paid nobody");
