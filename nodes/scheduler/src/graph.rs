@@ -25,6 +25,9 @@ pub enum Priority {
     LongTotal,
     /// Marked, and needed only by a total: the payslip of a worker who does not look.
     Unread,
+    /// The same as [`Self::Secondary`], but asked for [late](crate::Policy::late_after_s). Readers of the past can ask for
+    /// any amount of this, and all of it is older than the statements of the rush.
+    Late,
     /// Requested, of a program that marked another of its results: the rest of a statement.
     Secondary,
     /// The same, but a sum over many programs: a firm's totals.
@@ -36,11 +39,12 @@ pub enum Priority {
 }
 
 impl Priority {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::BestEffort,
         Self::Covered,
         Self::LongTotal,
         Self::Unread,
+        Self::Late,
         Self::Secondary,
         Self::Total,
         Self::Requested,
@@ -52,7 +56,7 @@ impl Priority {
         if self == Self::Total && node.if_mark_requested.is_some() { Self::Unread } else { self }
     }
 
-    /// Statements and totals wait in one line. They differ only in that totals have a lane.
+    /// Statements and totals wait in one line. They differ only in their lanes.
     pub fn rank(self) -> Self {
         if self == Self::Total { Self::Secondary } else { self }
     }

@@ -87,6 +87,8 @@ pub struct Policy {
     pub awaited_lane: LanePolicy,
     /// An advance does not wait for a rush to end.
     pub requested_lane: LanePolicy,
+    /// Nor does a statement, at an operator that payslips alone would fill.
+    pub statement_lane: LanePolicy,
     /// Nor do most firms' totals, if the rush is long.
     pub total_lane: LanePolicy,
     /// The largest firms' totals do, since each would hold up thousands of statements. See `journal/long-totals.md`.
@@ -96,7 +98,7 @@ pub struct Policy {
     /// The most of the slots' time that such work may take out of turn if it was parked behind a long chain. It is also
     /// what one sponsor's late payslips may take from other payslips.
     pub saved_percent: u64,
-    /// A payslip is late if all slots have worked for this long between its payment and its request. That leaves a
+    /// A payslip or a statement is late if all slots have worked for this long between its payment and its request. That leaves a
     /// reader time to wait for finality.
     pub late_after_s: u64,
     /// The most of the slots' time that parked work may take in its turn, while other covered work is waiting.
@@ -131,6 +133,7 @@ impl Default for Policy {
         Self {
             awaited_lane: LanePolicy { after_blocks: 4, percent: 50, savings_s: 2, lightest_percent: 25 },
             requested_lane: LanePolicy { after_blocks: 6, percent: 8, savings_s: 1, lightest_percent: 100 },
+            statement_lane: LanePolicy { after_blocks: 10, percent: 8, savings_s: 1, lightest_percent: 100 },
             total_lane: LanePolicy { after_blocks: 90, percent: 6, savings_s: 2, lightest_percent: 100 },
             long_total_lane: LanePolicy { after_blocks: 90, percent: 6, savings_s: 2, lightest_percent: 25 },
             ageing_blocks: 1800,

@@ -8,9 +8,13 @@ use rand_chacha::ChaCha8Rng;
 use veilpay_protocol::{
     Address, B256, Block, Computation, Event, Handle, Input,
     Operation::{self, Add, Fold, Mul, Sub},
-    PermanentGrant, Program, ProgramId,
+    Program, ProgramId,
+    table::FOOTER,
 };
 use veilpay_scenario::{AttackKind, FINALITY_BLOCKS, PayTransaction, Scenario};
+use veilpay_scheduler::plain::{self, TableCall};
+
+use crate::recipe;
 
 /// Stands for every amount that was stored before the clock started.
 const STORED: Handle = handle(0);
@@ -44,9 +48,6 @@ pub enum Action {
         firm: usize,
         since_s: f64,
     },
-    Fund {
-        firm: usize,
-    },
     FloodRead,
     /// An insider's costliest operation, which it marks and asks for.
     CoveredJunk {
@@ -71,6 +72,7 @@ pub struct Load {
     actions: BTreeMap<(u64, usize), Action>,
     scheduled: usize,
     is_small: Vec<bool>,
+    has_token: bool,
     payslip_share: f64,
     statement_share: f64,
     rng: ChaCha8Rng,
@@ -88,7 +90,7 @@ pub struct Load {
     reads: Vec<Read>,
 }
 
-/// Handles are numbered in order, which is all that the scheduler needs of them.
+/// Outside tables, handles are numbered in order, which is all that the scheduler needs of them.
 const fn handle(serial: usize) -> Handle {
     let mut word = [1; 32];
     word.split_at_mut(8).0.copy_from_slice(&(serial as u64).to_le_bytes());
@@ -97,6 +99,10 @@ const fn handle(serial: usize) -> Handle {
 
 pub fn serial(handle: Handle) -> usize {
     u64::from_le_bytes(std::array::from_fn(|index| handle.0[index])) as usize
+}
+
+fn sponsor(account: usize) -> Address {
+    Address::left_padding_from(&account.to_be_bytes())
 }
 
 impl Load {
@@ -138,6 +144,7 @@ impl Load {
             scheduled: actions.len(),
             actions: actions.into_iter().enumerate().map(keyed).collect(),
             is_small: scenario.firm_sizes().into_iter().map(|size| size <= median).collect(),
+            has_token: scenario.firms.token,
             payslip_share: scenario.pay.payslip_share,
             statement_share: scenario.pay.statement_share,
             rng,
@@ -199,10 +206,6 @@ impl Load {
                 self.end_program(firm, Program::default());
                 self.reads.push(Read::new(&["advance_check"], since_s, vec![check]));
             }
-            Action::Fund { firm } => {
-                let check = self.check_not_negative(firm, STORED);
-                self.reads.push(Read::new(&["funding_check"], due_s, vec![check]));
-            }
             // Ranks are dealt at random, so any final handle is as likely as any other.
             Action::FloodRead => {
                 let newest_final = self.granted_before.len().saturating_sub(1 + FINALITY_BLOCKS as usize);
@@ -236,29 +239,24 @@ impl Load {
     }
 
     fn pay(&mut self, &PayTransaction { due_s, firm, run, ref workers, ends_run }: &PayTransaction) {
-        let mut totals = self.totals.remove(&(firm, run)).unwrap_or([STORED; 7]);
-        for _ in workers.clone() {
-            let bonus = self.input();
-            let mut emit = |operation| self.emit(operation);
-            let pay = emit(Add(STORED, bonus));
-            let [gross, federal, state, social, retirement] = [(); 5].map(|()| emit(Mul(pay, 1)));
-            let tax = [state, social].into_iter().fold(federal, |tax, part| emit(Add(tax, part)));
-            let net = [tax, retirement, STORED].into_iter().fold(gross, |net, part| emit(Sub(net, part)));
-            let to_date =
-                [net, gross, federal, state, social, retirement, net, bonus].map(|it| emit(Add(STORED, it)));
-            for (total, amount) in
-                totals.iter_mut().zip([gross, federal, state, social, retirement, net, gross])
-            {
-                *total = emit(Add(*total, amount));
-            }
-            self.end_program(firm, Program { awaited: vec![net], ..Program::default() });
-            let handles = [&[gross, federal, state, social, retirement, net][..], &to_date].concat();
-            self.granted.extend(handles.iter().chain([&bonus]));
-            self.events.push(Event::GrantedForever(PermanentGrant {
-                reader: Address::ZERO,
-                grantor: Default::default(),
-                handles,
-            }));
+        let before = self.totals.remove(&(firm, run)).unwrap_or([STORED; 7]);
+        let (row, footer) = (recipe::row(), recipe::footer(ends_run, self.has_token));
+        let ran = plain::table(TableCall {
+            app: sponsor(firm),
+            rows: workers.len() as u8,
+            row,
+            footer,
+            shared: [&before[..], &[STORED]].concat(),
+            first_input: Some(run as u8),
+            marked: Some(recipe::NET),
+            ..TableCall::default()
+        });
+        let table = &ran.grants.table;
+        let at = |row, step| table.handle(row, step).expect("the recipe has that step");
+        for row in 0..table.header().rows {
+            let (net, statement) =
+                (at(row, recipe::NET), Vec::from_iter(recipe::statement().map(|it| at(row, it))));
+            self.granted.extend(statement.iter().chain([&net, &at(row, recipe::BONUS)]));
             if !self.rng.gen_bool(self.payslip_share) {
                 continue;
             }
@@ -266,20 +264,22 @@ impl Load {
                 if self.is_small[firm] { &["payslip", "small_firm_payslip"] } else { &["payslip"] };
             self.reads.push(Read::new(classes, due_s, vec![net]));
             if self.rng.gen_bool(self.statement_share) {
-                let handles = [&[gross, federal, state, social, retirement][..], &to_date].concat();
-                self.reads.push(Read::new(&["statement"], due_s, handles));
+                self.reads.push(Read::new(&["statement"], due_s, statement));
             }
         }
+        let totals = std::array::from_fn(|index| at(FOOTER, recipe::FIRST_TOTAL + index as u8));
         self.granted.extend(totals);
         if ends_run {
-            let then = Some(Action::Fund { firm });
-            self.reads.push(Read { then, ..Read::new(&["firm_total"], due_s, totals.into()) });
+            let checks = table.handles(FOOTER, table.header().zero_tests).collect();
+            self.reads.push(Read::new(&["firm_total"], due_s, totals.into()));
+            self.reads.push(Read::new(&["funding_check"], due_s, checks));
         } else {
             self.totals.insert((firm, run), totals);
         }
+        self.events.push(Event::Table(ran));
     }
 
-    /// Ends a program as covers and fundings do: it takes an input from `value`, and normalizes the rest with two carries.
+    /// Ends a program as a cover does: it takes an input from `value`, and normalizes the rest with two carries.
     fn check_not_negative(&mut self, firm: usize, value: Handle) -> Handle {
         let [slack, high, low] = [(); 3].map(|()| self.input());
         let mut emit = |operation| self.emit(operation);
@@ -304,8 +304,8 @@ impl Load {
         handle(self.minted)
     }
 
-    fn end_program(&mut self, sponsor: usize, rest: Program) {
-        let sponsor = Address::left_padding_from(&sponsor.to_be_bytes());
+    fn end_program(&mut self, account: usize, rest: Program) {
+        let sponsor = sponsor(account);
         let computations = std::mem::take(&mut self.computations);
         self.events.push(Event::Program(Program { app: sponsor, sponsor, computations, ..rest }));
     }

@@ -7,6 +7,7 @@
 //! `cargo run --release -p veilpay-scheduler --example payday -- scenarios/payday.toml --slots 72`
 
 mod load;
+mod recipe;
 
 use std::{
     cmp::Reverse,
@@ -22,7 +23,7 @@ use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use clap::Parser;
 use serde_json::json;
-use veilpay_protocol::{B256, BatchId, BlockId, ChainUpdate, Handle, Tier};
+use veilpay_protocol::{B256, BatchId, BlockId, ChainUpdate, Handle, Tier, table::TableId};
 use veilpay_scenario::{FINALITY_BLOCKS, Fault, FaultKind, Role, Scenario};
 use veilpay_scheduler::{
     Archive, Capacity, CompleteBatch, Computed, Costs, Engine, Home, JobId, LanePolicy, Listing,
@@ -61,6 +62,9 @@ struct Args {
     requested_lane: Option<LanePolicy>,
     /// The same
     #[arg(long, value_parser = lane)]
+    statement_lane: Option<LanePolicy>,
+    /// The same
+    #[arg(long, value_parser = lane)]
     total_lane: Option<LanePolicy>,
     /// The same
     #[arg(long, value_parser = lane)]
@@ -95,6 +99,7 @@ fn main() -> Result<()> {
     let mut policy = Policy::default();
     policy.awaited_lane = args.awaited_lane.unwrap_or(policy.awaited_lane);
     policy.requested_lane = args.requested_lane.unwrap_or(policy.requested_lane);
+    policy.statement_lane = args.statement_lane.unwrap_or(policy.statement_lane);
     policy.total_lane = args.total_lane.unwrap_or(policy.total_lane);
     policy.long_total_lane = args.long_total_lane.unwrap_or(policy.long_total_lane);
     println!("{}", play(&scenario, policy, args.late[0]..args.late[1] + 1, args.lost_percent)?);
@@ -195,14 +200,23 @@ fn outages_s(scenario: &Scenario) -> Vec<Range<f64>> {
 #[derive(Default)]
 struct Finished {
     handles: Vec<u64>,
+    rows: HashMap<(TableId, u8), u64>,
     tables: MemoryArchive,
 }
 
 impl Finished {
     fn has(&self, handle: Handle) -> bool {
+        if let Some((row, bit)) = row_and_bit(handle) {
+            return self.rows.get(&row).is_some_and(|steps| steps & bit != 0);
+        }
         let serial = serial(handle);
         serial == 0 || self.handles.get(serial / 64).is_some_and(|word| word >> (serial % 64) & 1 == 1)
     }
+}
+
+/// Only a verdict has a step beyond 62.
+fn row_and_bit(handle: Handle) -> Option<((TableId, u8), u64)> {
+    Some(((handle.table()?, handle.row()?), 1 << handle.step()?.min(63)))
 }
 
 impl Archive for Finished {
@@ -215,6 +229,9 @@ impl Archive for Finished {
     }
 
     fn put(&mut self, _: Home, _: bool, value: &Computed) {
+        if let Some((row, bit)) = row_and_bit(value.handle) {
+            return *self.rows.entry(row).or_default() |= bit;
+        }
         let serial = serial(value.handle);
         self.handles.resize(self.handles.len().max(serial / 64 + 1), 0);
         self.handles[serial / 64] |= 1 << (serial % 64);

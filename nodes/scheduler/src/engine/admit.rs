@@ -2,7 +2,7 @@
 
 use std::io;
 
-use veilpay_protocol::{Address, Computation, Handle, Tier};
+use veilpay_protocol::{Address, Computation, Handle, Tier, table::FOOTER};
 
 use super::Engine;
 use crate::{
@@ -12,7 +12,8 @@ use crate::{
     policy::CostClass,
 };
 
-/// A handle with a longer path of unfinished operations than this counts as a sum over many programs.
+/// A handle with a longer path of unfinished operations than this counts as a sum over many programs. So does any
+/// of a table's footer.
 const LEAST_DEPTH_OF_TOTAL: u32 = 16;
 
 /// Where an operation comes from, and whether it is paid for.
@@ -156,7 +157,7 @@ impl<A: Archive> Engine<A> {
         let Some(node) = self.graph.get_mut(id).filter(|_| origin.tier == Tier::Covered) else { return };
         if origin.is_beside_mark && node.if_requested == Priority::Requested {
             node.if_requested = match node.depth {
-                ..=LEAST_DEPTH_OF_TOTAL => Priority::Secondary,
+                ..=LEAST_DEPTH_OF_TOTAL if node.last().row() != Some(FOOTER) => Priority::Secondary,
                 _ if node.is_parked(self.policy.long_chain_ms) => Priority::LongTotal,
                 _ => Priority::Total,
             };

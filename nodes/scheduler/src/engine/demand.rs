@@ -51,7 +51,10 @@ impl<A: Archive> Engine<A> {
                 continue;
             };
             let is_last = handle == node.last();
-            let priority = node.if_mark_requested.filter(|_| is_last).unwrap_or(node.if_requested);
+            let priority = match node.if_mark_requested.filter(|_| is_last).unwrap_or(node.if_requested) {
+                Priority::Secondary if self.queue.is_late(node) => Priority::Late,
+                priority => priority,
+            };
             if is_last && !std::mem::replace(&mut node.requested, true) {
                 // Shortcuts come first, so that the links which they skip are not raised.
                 self.consider_shortcut(handle);

@@ -19,6 +19,7 @@ pub struct Lane {
     pub share: Share,
     /// Only work of this priority counts, so a large firm's advance is as light as a small firm's.
     pub loads: Loads,
+    pub is_shut: bool,
     policy: LanePolicy,
     /// Operations that have not waited long enough yet.
     early: Line,
@@ -35,7 +36,19 @@ impl Lane {
     pub fn new(priority: Priority, policy: LanePolicy, slots: u64) -> Self {
         let (loads, lines, sponsors) = Default::default();
         let (share, early) = (Share::new(policy.percent, savings_us(policy, slots)), Line::new(priority));
-        Self { priority, share, loads, policy, early, lines, sponsors, limit_us: 0, head: 0, now_us: 0 }
+        Self {
+            priority,
+            share,
+            loads,
+            is_shut: false,
+            policy,
+            early,
+            lines,
+            sponsors,
+            limit_us: 0,
+            head: 0,
+            now_us: 0,
+        }
     }
 
     pub fn resize(&mut self, slots: u64) {
@@ -68,8 +81,14 @@ impl Lane {
         line.push(node, id);
     }
 
+    /// Whether its own recent work would fit its share, beside so much other work.
+    pub fn fits_beside(&self, other_us: u64) -> bool {
+        let own_us = self.loads.total_us();
+        own_us <= (own_us + other_us) / 100 * self.policy.percent
+    }
+
     pub fn is_open(&mut self, graph: &Graph) -> bool {
-        self.share.has_credit() && self.line(graph).is_some()
+        !self.is_shut && self.share.has_credit() && self.line(graph).is_some()
     }
 
     /// The line of the lightest sponsor that has an operation ready.

@@ -19,6 +19,10 @@ impl Loads {
         self.load_us.get(&sponsor).copied().unwrap_or(0)
     }
 
+    pub fn total_us(&self) -> u64 {
+        self.load_us.values().sum()
+    }
+
     pub fn charge(&mut self, sponsor: Address, work_us: u64) {
         *self.load_us.entry(sponsor).or_default() += work_us;
     }

@@ -1,7 +1,7 @@
 //! Which ready operation goes next.
 //!
 //! Priorities are strict, and each is served in the ledger's order. That alone gives payslips their best p99, but makes
-//! everyone else wait for a whole rush. So payslips, totals and other requests each have a [`Lane`], through which a bounded share of
+//! everyone else wait for a whole rush. So payslips, statements, totals and other requests each have a [`Lane`], through which a bounded share of
 //! the slots' time goes out of turn. Best effort has a small share too, and covered work of great age passes everything.
 //!
 //! No bucket bounds how much work a sponsor saves up. So what was parked behind a long chain passes other work only by
@@ -75,7 +75,7 @@ pub struct Queue {
     parked_lines: [Line; Priority::ALL.len()],
     /// Payslips that the pace has moved back in their line. They age from when they were covered, like all work.
     put_off: Line,
-    lanes: [Lane; 5],
+    lanes: [Lane; 6],
     /// What only totals need, by how much of it each sponsor has. It needs no credit.
     totals: Lane,
     pace: Pace,
@@ -97,6 +97,7 @@ impl Queue {
         // The narrow lanes come first, so that a wide one which spends its savings does not hold them up.
         let lanes = [
             (Priority::Requested, policy.requested_lane),
+            (Priority::Secondary, policy.statement_lane),
             (Priority::Total, policy.total_lane),
             (Priority::Unread, policy.total_lane),
             (Priority::LongTotal, policy.long_total_lane),
@@ -136,6 +137,10 @@ impl Queue {
         self.pace.now_us
     }
 
+    pub fn is_late(&self, node: &Node) -> bool {
+        node.paid_us < self.pace.in_time_us()
+    }
+
     /// Moves on to a new head, before any of its operations is offered.
     pub fn advance(&mut self, graph: &Graph, head: u64) {
         self.head = head;
@@ -144,6 +149,9 @@ impl Queue {
             .iter_mut()
             .chain([&mut self.totals])
             .for_each(|lane| lane.advance(graph, head, self.pace.now_us));
+        // If most workers read their statements, these wait for the rush anyway, and their lane would only delay payslips.
+        let [_, statements, .., payslips] = &mut self.lanes;
+        statements.is_shut = !statements.fits_beside(payslips.loads.total_us());
     }
 
     /// Counts a node that has just been given its priority toward its sponsor's load, and toward its pace.

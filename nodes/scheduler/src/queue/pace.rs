@@ -72,7 +72,7 @@ impl Pace {
     }
 
     /// Work that was paid for before this is late.
-    fn in_time_us(&self) -> u64 {
+    pub fn in_time_us(&self) -> u64 {
         self.now_us.saturating_sub(self.policy.late_after_s * SECOND_US * self.slots)
     }
 }

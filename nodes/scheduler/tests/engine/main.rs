@@ -11,6 +11,7 @@ mod reorganizations;
 mod rig;
 mod rushes;
 mod shortcuts;
+mod statements;
 mod stragglers;
 mod subscriptions;
 mod tables;
