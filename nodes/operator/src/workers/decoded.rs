@@ -15,7 +15,7 @@ use veilpay_protocol::Handle;
 const CAPACITY: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
 
 #[derive(Clone)]
-pub struct Decoded(Arc<Mutex<LruCache<Handle, Entry>>>);
+pub struct Decoded(Option<Arc<Mutex<LruCache<Handle, Entry>>>>);
 
 struct Entry {
     bytes: Bytes,
@@ -24,16 +24,21 @@ struct Entry {
 
 impl Default for Decoded {
     fn default() -> Self {
-        Self(Arc::new(Mutex::new(LruCache::new(CAPACITY))))
+        Self(Some(Arc::new(Mutex::new(LruCache::new(CAPACITY)))))
     }
 }
 
 impl Decoded {
+    /// On eight lanes, to decode the few results that are used again costs less than to keep them all.
+    pub fn if_it_pays() -> Self {
+        if veilpay_cipher::lanes() < 8 { Self::default() } else { Self(None) }
+    }
+
     /// The bytes decide, not the handle: a worker can outlive the coordinator that it last worked for.
     pub fn decode_all(&self, operands: &[(Handle, Bytes)]) -> Result<Vec<Arc<Working>>, Error> {
-        let mut kept = self.0.lock();
+        let mut kept = self.0.as_ref().map(|kept| kept.lock());
         let known = |(handle, bytes): &(Handle, Bytes)| {
-            kept.get(handle).filter(|known| known.bytes == bytes).map(|known| known.value.clone())
+            kept.as_mut()?.get(handle).filter(|known| known.bytes == bytes).map(|known| known.value.clone())
         };
         let mut values: Vec<_> = operands.iter().map(known).collect();
         drop(kept);
@@ -51,7 +56,7 @@ impl Decoded {
     /// All threads share the lock, so it is taken once for many values.
     pub fn keep(&self, values: Vec<(Handle, Bytes, Arc<Working>)>) {
         let mut freed_after_unlocking = Vec::with_capacity(values.len());
-        let mut kept = self.0.lock();
+        let Some(mut kept) = self.0.as_ref().map(|kept| kept.lock()) else { return };
         for (handle, bytes, value) in values {
             freed_after_unlocking.extend(kept.push(handle, Entry { bytes, value }));
         }

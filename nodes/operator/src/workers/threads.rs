@@ -74,7 +74,7 @@ pub struct Slots {
 
 impl Slots {
     pub fn start(count: usize) -> io::Result<Self> {
-        let (decoded, borrowed_ns) = (Decoded::default(), Arc::default());
+        let (decoded, borrowed_ns) = (Decoded::if_it_pays(), Arc::default());
         let pool = |name, threads, take| spawn_pool(name, threads, &decoded, &borrowed_ns, take);
         Ok(Self {
             count,
