@@ -11,7 +11,7 @@ use bytes::Bytes;
 use tokio::sync::mpsc;
 use veilpay_chain::follow;
 use veilpay_protocol::{Block, ChainUpdate, Tier, wire::HandleReport};
-use veilpay_scheduler::{CatchUp, Computed, Engine, LAST_FINAL, Plan, Policy, Recording, SETTLED};
+use veilpay_scheduler::{CatchUp, Computed, Demand, Engine, LAST_FINAL, Plan, Policy, Recording, SETTLED};
 
 use crate::{
     Operator, Settings,
@@ -19,6 +19,7 @@ use crate::{
     command::Command,
     intake::Intake,
     store::Store,
+    voter::{self, Notice},
     workers::{Crew, InputRules, JOBS_AT_ONCE, Progress, Reserve, WorkerEvent, Workers},
 };
 
@@ -31,9 +32,6 @@ const OPERATIONS_AT_ONCE: usize = 4096;
 /// A block gets this many times as long as the breaks between its slices take. Otherwise a coordinator that is short of
 /// time would keep the slots busy with unrequested work, while payslips waited in blocks that it had not taken in.
 const BLOCK_TIME_PER_BREAK: u32 = 2;
-/// To wake a thread costs more than to hash a job's results.
-const VOTE_EVERY: Duration = Duration::from_millis(5);
-const QUEUED_RESULTS: usize = 4096;
 
 enum Event {
     Ledger((ChainUpdate, Option<Plan>)),
@@ -48,8 +46,8 @@ pub struct Coordinator {
     engine: Engine<Store>,
     catch_up: CatchUp,
     intake: Intake,
-    /// New results, for the thread that hashes them and tells subscribers.
-    results: crossbeam_channel::Sender<Vec<Computed>>,
+    voter: crossbeam_channel::Sender<Notice>,
+    demand: crossbeam_channel::Receiver<Demand>,
     commands: mpsc::Receiver<Command>,
     workers: Workers,
     crew: Crew,
@@ -66,6 +64,8 @@ pub struct Coordinator {
     busy_since: Instant,
     /// The time that it has not spent waiting for something to do.
     busy: Duration,
+    /// As the workers have measured it.
+    pad: Duration,
     started: Instant,
 }
 
@@ -99,11 +99,13 @@ impl Coordinator {
         // Callers must be sent to whichever process leads, even if this one's coordinator is stuck.
         let shown = operator.clone();
         let show = move |crew| shown.status.lock().show_crew(crew);
+        let (voter, demand) = voter::spawn(operator.clone())?;
         Ok(Self {
             engine,
             catch_up,
             intake: Intake::new(follow(operator.rpc.clone(), network, operator.scope(), start)),
-            results: spawn_voter(operator.clone())?,
+            voter,
+            demand,
             workers: Workers::start(
                 &settings,
                 operator.ctx.identity.address(),
@@ -120,6 +122,7 @@ impl Coordinator {
             reverted: 0,
             busy_since: Instant::now(),
             busy: Duration::ZERO,
+            pad: Duration::ZERO,
             started: Instant::now(),
             operator,
             settings,
@@ -181,14 +184,12 @@ impl Coordinator {
     fn serve_subscribers(&mut self) {
         let (results, promoted) = (self.engine.take_results(), self.engine.take_promoted());
         if !results.is_empty() {
-            _ = self.results.send(results);
+            _ = self.voter.send(Notice::Results(results));
         }
-        for subscriptions in self.operator.subscriptions.iter() {
-            let demand = {
-                let mut subscriptions = subscriptions.lock();
-                subscriptions.on_block(promoted.iter().copied());
-                subscriptions.take_demand()
-            };
+        if !promoted.is_empty() {
+            _ = self.voter.send(Notice::Promoted(promoted));
+        }
+        for demand in self.demand.try_iter().take(self.demand.len()) {
             self.engine.demand(&demand.of_readers);
             self.engine.demand_for_stragglers(&demand.of_stragglers);
         }
@@ -236,10 +237,7 @@ impl Coordinator {
         self.operator.recording.lock().apply(update);
         if let ChainUpdate::Commit(block) = update {
             self.highest_block = self.highest_block.max(block.number);
-            let handles = || block.batch(Tier::Covered).map(|computation| computation.result);
-            for subscriptions in self.operator.subscriptions.iter() {
-                subscriptions.lock().on_block(handles());
-            }
+            _ = self.voter.send(Notice::Block(block.clone()));
         }
         let mut status = self.operator.status.lock();
         match update {
@@ -262,12 +260,12 @@ impl Coordinator {
     fn on_worker(&mut self, event: WorkerEvent) -> Result<()> {
         match event {
             WorkerEvent::Finished(report) => {
-                self.operator.status.lock().pad_s += report.pad.as_secs_f64();
+                self.pad += report.pad;
                 report.ready_at.inspect(|at| self.reserve.note_pause(at.elapsed()));
                 self.engine.finish(report.job, report.results);
             }
             WorkerEvent::Late(report) => {
-                self.operator.status.lock().pad_s += report.pad.as_secs_f64();
+                self.pad += report.pad;
                 self.take_or_keep(Instant::now(), report.results);
             }
             WorkerEvent::Lost(job) => {
@@ -335,6 +333,7 @@ impl Coordinator {
     }
 
     fn report(&mut self) -> Result<()> {
+        _ = self.voter.send(Notice::Tick);
         self.reserve.fade(REPORT_EVERY);
         metrics::gauge!("veilpay_operator_coordinator_busy_seconds").set(self.busy);
         while self.early.pop_front_if(|(came, _)| came.elapsed() > KEEP_EARLY_RESULTS).is_some() {}
@@ -366,24 +365,11 @@ impl Coordinator {
         let copied = *self.operator.copied.lock();
         (status.evaluated, status.extra_adds, status.adopted) =
             (counters.evaluated, counters.extra_adds, counters.adopted + copied.adopted);
+        status.pad_s = self.pad.as_secs_f64();
         status.owed_pad_s = counters.owed_pad_us as f64 / 1e6;
         status.adopted_pad_s = (counters.adopted_pad_us + copied.adopted_pad_us) as f64 / 1e6;
         status.export();
         self.operator.ctx.set_lacking((status.workers == 0).then_some("workers"));
         Ok(())
     }
-}
-
-/// The thread ends with the sender.
-fn spawn_voter(operator: Arc<Operator>) -> Result<crossbeam_channel::Sender<Vec<Computed>>> {
-    let (sender, results) = crossbeam_channel::bounded::<Vec<Computed>>(QUEUED_RESULTS);
-    std::thread::Builder::new().name("voter".into()).spawn(move || {
-        while let Ok(first) = results.recv() {
-            let all = [first].into_iter().chain(results.try_iter().take(QUEUED_RESULTS));
-            let votes: Vec<_> = all.flatten().map(|result| result.vote()).collect();
-            operator.subscriptions.iter().for_each(|subscriptions| subscriptions.lock().on_computed(&votes));
-            std::thread::sleep(VOTE_EVERY);
-        }
-    })?;
-    Ok(sender)
 }

@@ -30,6 +30,7 @@ mod streams;
 mod succession;
 #[cfg(all(test, target_os = "linux"))]
 mod tests;
+mod voter;
 mod workers;
 
 use std::{

@@ -9,9 +9,10 @@
 //! comes back: payslips that were served long ago would stand ahead of new ones. So for marks from before it caught up,
 //! each gateway has an allowance. Beyond that its demand is that of **stragglers**, which joins the back of the line.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use alloy_primitives::map::{HashMap, HashSet};
+use smallvec::SmallVec;
 use veilpay_protocol::stream::{MAX_WANTED_HANDLES, WantResults};
 use veilpay_protocol::wire::MAX_ASK;
 use veilpay_protocol::{Block, Class, Digest, Handle, MAX_REQUEST_HANDLES, Seat, Tier, Vote, list_name};
@@ -68,17 +69,22 @@ struct List {
     digests: Vec<Option<Digest>>,
 }
 
+/// The lists that lack one handle.
+#[derive(Default)]
+struct Lacking {
+    count: usize,
+    /// In order. Up to about half may be of lists that are gone.
+    serials: SmallVec<[u64; 2]>,
+}
+
 pub struct Subscriptions {
     class: Class,
     slots: u64,
     subscribers: BTreeMap<SubscriptionId, Subscriber>,
     lists: HashMap<u64, List>,
-    /// Each handle that a list lacks, with that list.
-    lacked: BTreeSet<(Handle, u64)>,
-    /// How many lists lack each. Every result is looked up here, which is quicker.
-    wanted: HashMap<Handle, usize>,
+    wanted: HashMap<Handle, Lacking>,
     last_serial: u64,
-    new_demand: BTreeSet<Handle>,
+    new_demand: HashSet<Handle>,
     old_marks: Generations<Handle, ()>,
     /// What each gateway has used of its allowance.
     spent: BTreeMap<usize, u64>,
@@ -95,10 +101,9 @@ impl Subscriptions {
             slots,
             subscribers: BTreeMap::new(),
             lists: HashMap::default(),
-            lacked: BTreeSet::new(),
             wanted: HashMap::default(),
             last_serial: 0,
-            new_demand: BTreeSet::new(),
+            new_demand: HashSet::default(),
             old_marks: Generations::new(MAX_EXPECTED),
             spent: BTreeMap::new(),
             expected: Generations::new(MAX_EXPECTED),
@@ -154,10 +159,11 @@ impl Subscriptions {
                 continue;
             }
             subscriber.handles += handles.len();
-            for &handle in handles.iter().filter(|&&handle| self.lacked.insert((handle, serial))) {
-                let lists = self.wanted.entry(handle).or_default();
-                unknown.extend((*lists == 0).then_some(handle));
-                *lists += 1;
+            for handle in distinct(&handles).map(|at| handles[at]) {
+                let lacking = self.wanted.entry(handle).or_default();
+                unknown.extend((lacking.count == 0).then_some(handle));
+                lacking.count += 1;
+                lacking.serials.push(serial);
             }
             self.new_demand.extend(handles.iter().filter(|_| class != Class::BestEffort));
             self.lists
@@ -203,16 +209,14 @@ impl Subscriptions {
         for &vote @ Vote { handle, digest } in votes {
             let is_listed = self.expected.remove(&handle).is_some() && self.unlisted.len() < MAX_UNLISTED;
             self.unlisted.extend(is_listed.then_some(vote));
-            if self.wanted.remove(&handle).is_none() {
-                continue;
-            }
+            let Some(lacking) = self.wanted.remove(&handle) else { continue };
             self.new_demand.remove(&handle);
-            let lacking = self.lacked.extract_if((handle, 0)..=(handle, u64::MAX), |_| true);
-            for (_, serial) in Vec::from_iter(lacking) {
-                let List { handles, digests, .. } = self.lists.get_mut(&serial).expect("it lacks a handle");
+            for serial in lacking.serials {
+                let Some(List { handles, digests, .. }) = self.lists.get_mut(&serial) else { continue };
                 let places = handles.iter().zip(&mut *digests).filter(|(its, _)| **its == handle);
                 places.for_each(|(_, place)| *place = Some(digest));
-                if let Some(digests) = digests.iter().copied().collect::<Option<Vec<_>>>() {
+                if digests.iter().all(Option::is_some) {
+                    let digests = Vec::from_iter(digests.iter().flatten().copied());
                     let List { subscriber, handles, .. } = self.remove(serial);
                     let Vote { handle, digest } = Vote::on_list(&handles, &digests);
                     self.subscriber(subscriber).unsent.insert(handle, digest);
@@ -232,10 +236,12 @@ impl Subscriptions {
     /// What has come to be demanded since this was last called.
     pub fn take_demand(&mut self) -> Demand {
         let (mut demand, allowance) = (Demand::default(), ALLOWANCE_BLOCKS * self.slots);
-        for handle in std::mem::take(&mut self.new_demand) {
-            let lists = self.lacked.range((handle, 0)..=(handle, u64::MAX));
-            let mut gateways = lists
-                .filter_map(|(_, serial)| self.subscribers[&self.lists[serial].subscriber].gateway)
+        let mut handles = Vec::from_iter(std::mem::take(&mut self.new_demand));
+        handles.sort_unstable();
+        for handle in handles {
+            let serials = self.wanted.get(&handle).into_iter().flat_map(|lacking| &lacking.serials);
+            let mut gateways = serials
+                .filter_map(|serial| self.subscribers[&self.lists.get(serial)?.subscriber].gateway)
                 .peekable();
             if gateways.peek().is_none() {
                 continue;
@@ -270,14 +276,24 @@ impl Subscriptions {
             subscriber.lists.remove(&list.name);
             subscriber.handles -= list.handles.len();
         }
-        for handle in list.handles.iter().filter(|&&handle| self.lacked.remove(&(handle, serial))) {
-            let lists = self.wanted.get_mut(handle).expect("it was lacked");
-            *lists -= 1;
-            if *lists == 0 {
+        for handle in
+            distinct(&list.handles).filter(|&at| list.digests[at].is_none()).map(|at| &list.handles[at])
+        {
+            let Lacking { count, serials } = self.wanted.get_mut(handle).expect("it was lacked");
+            *count -= 1;
+            if *count == 0 {
                 self.wanted.remove(handle);
                 self.new_demand.remove(handle);
+            } else if serials.len() > 2 * *count {
+                serials.retain(|serial| self.lists.contains_key(serial));
+                serials.shrink_to_fit();
             }
         }
         list
     }
+}
+
+/// The first place of each handle.
+fn distinct(handles: &[Handle]) -> impl Iterator<Item = usize> {
+    (0..handles.len()).filter(|&at| !handles[..at].contains(&handles[at]))
 }
