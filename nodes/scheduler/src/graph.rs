@@ -9,9 +9,10 @@ use smallvec::SmallVec;
 use veilpay_protocol::{Address, Computation, Handle, Operation, ProgramId};
 
 use crate::{
-    Costs, Home, JobId,
+    Costs, HandleMap, Home, JobId,
     plan::{Shape, Steps},
     policy::CostClass,
+    slab::{self, Slab},
 };
 
 /// Why an operation is wanted, from the least urgent reason to the most. It only ever rises, and what an
@@ -70,9 +71,8 @@ pub enum Entry {
     BestEffort(ProgramId),
 }
 
-/// Names a node or an expected handle. It is never used twice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct NodeId(u64);
+/// Names a node or an expected handle.
+pub type NodeId = slab::Id;
 
 pub type Edges = SmallVec<[NodeId; 2]>;
 
@@ -209,11 +209,10 @@ pub struct Expected {
 
 #[derive(Default)]
 pub struct Graph {
-    nodes: HashMap<NodeId, Box<Node>>,
-    makers: HashMap<Handle, NodeId>,
+    nodes: Slab<Node>,
+    makers: HandleMap<NodeId>,
     expected: HashMap<Handle, Expected>,
     expected_by_id: HashMap<NodeId, Handle>,
-    last_id: u64,
     bytes: u64,
     /// By priority.
     work_us: [u64; Priority::ALL.len()],
@@ -235,20 +234,20 @@ impl Graph {
     }
 
     pub fn get(&self, id: NodeId) -> Option<&Node> {
-        self.nodes.get(&id).map(Box::as_ref)
+        self.nodes.get(id)
     }
 
     pub fn get_mut(&mut self, id: NodeId) -> Option<&mut Node> {
-        self.nodes.get_mut(&id).map(Box::as_mut)
+        self.nodes.get_mut(id)
     }
 
     /// The node that has this handle among its results.
     pub fn maker(&self, handle: Handle) -> Option<(NodeId, &Node)> {
-        self.makers.get(&handle).map(|id| (*id, &*self.nodes[id]))
+        self.makers.get(handle).map(|&id| (id, self.get(id).expect("a node's results go with it")))
     }
 
     pub fn is_pending(&self, handle: Handle) -> bool {
-        self.makers.contains_key(&handle) || self.expected.contains_key(&handle)
+        self.makers.contains(handle) || self.expected.contains_key(&handle)
     }
 
     pub fn cost(&self, handle: Handle) -> Option<CostClass> {
@@ -283,21 +282,22 @@ impl Graph {
     /// Those of `edges` that lead to an operand of these steps.
     pub fn needed_by(&self, steps: &[Computation], edges: &[NodeId]) -> Edges {
         let operands = steps.iter().flat_map(|step| step.operation.operands());
-        let all = operands.flat_map(|it| [self.makers.get(&it).copied(), self.expectation(it)]).flatten();
+        let all = operands.flat_map(|it| [self.makers.get(it).copied(), self.expectation(it)]).flatten();
         all.filter(|id| edges.contains(id)).collect()
     }
 
     pub fn insert(&mut self, mut node: Node) -> NodeId {
-        let id = self.new_id();
-        self.link(id, &mut node.needs);
         self.bytes += node_bytes(&node.steps);
         self.work_us[node.priority as usize] += node.work_us;
         self.best_effort_steps += node.steps.len() * usize::from(node.priority == Priority::BestEffort);
+        let (mut needs, id) = (std::mem::take(&mut node.needs), self.nodes.insert(node));
+        self.link(id, &mut needs);
+        let node = self.nodes.get_mut(id).expect("it was just put there");
+        node.needs = needs;
         for step in node.steps.iter() {
             let previous = self.makers.insert(step.result, id);
             debug_assert!(previous.is_none(), "{} was added twice", step.result);
         }
-        self.nodes.insert(id, Box::new(node));
         id
     }
 
@@ -359,7 +359,7 @@ impl Graph {
     }
 
     pub fn expect(&mut self, handle: Handle, home: Home, cost: CostClass) {
-        let id = self.new_id();
+        let id = self.nodes.unused_id();
         let expected =
             self.expected.entry(handle).or_insert(Expected { home, cost, dependents: Edges::new(), id });
         self.expected_by_id.insert(expected.id, handle);
@@ -373,7 +373,7 @@ impl Graph {
         self.expect(handle, Home::UNREAD, CostClass::Add);
         let mut edge = Edges::from_iter(self.expectation(handle));
         self.link(id, &mut edge);
-        self.nodes.entry(id).and_modify(|node| node.needs.extend(edge));
+        self.add_needs(id, edge);
     }
 
     /// The edge by which to wait for an expected handle.
@@ -396,7 +396,7 @@ impl Graph {
     pub fn unexpect_if_abandoned(&mut self, handle: Handle) {
         if let Some(Expected { dependents, .. }) = self.expected.get_mut(&handle) {
             dependents.truncate(
-                dependents.iter().rposition(|it| self.nodes.contains_key(it)).map_or(0, |at| at + 1),
+                dependents.iter().rposition(|&it| self.nodes.get(it).is_some()).map_or(0, |at| at + 1),
             );
         }
         self.unexpect_if_unused(handle);
@@ -415,7 +415,7 @@ impl Graph {
 
     /// Gives one node a higher priority.
     pub fn raise(&mut self, id: NodeId, priority: Priority) -> Option<&mut Node> {
-        let node = self.nodes.get_mut(&id).filter(|node| node.priority < priority)?;
+        let node = self.nodes.get_mut(id).filter(|node| node.priority < priority)?;
         self.best_effort_steps -= node.steps.len() * usize::from(node.priority == Priority::BestEffort);
         self.work_us[node.priority as usize] -= node.work_us;
         self.work_us[priority as usize] += node.work_us;
@@ -432,7 +432,10 @@ impl Graph {
                 && self.raise(id, priority).is_some()
             {
                 stack.extend(
-                    self.behind(&self.nodes[&id].needs).map(|(id, need)| (id, priority.passed_to(need))),
+                    self.get(id)
+                        .into_iter()
+                        .flat_map(|node| self.behind(&node.needs))
+                        .map(|(id, need)| (id, priority.passed_to(need))),
                 );
                 raised.push(id);
             }
@@ -441,8 +444,8 @@ impl Graph {
     }
 
     fn take(&mut self, id: NodeId) -> Option<Box<Node>> {
-        let node = self.nodes.remove(&id)?;
-        node.steps.iter().for_each(|step| _ = self.makers.remove(&step.result));
+        let node = self.nodes.remove(id)?;
+        node.steps.iter().for_each(|step| _ = self.makers.remove(step.result));
         self.bytes -= node_bytes(&node.steps);
         self.work_us[node.priority as usize] -= node.work_us;
         self.best_effort_steps -= node.steps.len() * usize::from(node.priority == Priority::BestEffort);
@@ -453,7 +456,7 @@ impl Graph {
         needs.sort_unstable();
         needs.dedup();
         for need in needs.iter() {
-            match self.nodes.get_mut(need) {
+            match self.nodes.get_mut(*need) {
                 Some(node) => node.dependents.push(id),
                 None => {
                     _ = self.expected.entry(self.expected_by_id[need]).and_modify(|it| it.dependents.push(id))
@@ -465,19 +468,20 @@ impl Graph {
     fn redirect(&mut self, dependent: NodeId, from: NodeId, mut to: Edges) {
         self.link(dependent, &mut to);
         self.release(from, &[dependent]);
-        self.nodes.entry(dependent).and_modify(|node| node.needs.extend(to));
+        self.add_needs(dependent, to);
     }
 
     fn release(&mut self, id: NodeId, dependents: &[NodeId]) {
         for dependent in dependents {
-            if let Some(node) = self.nodes.get_mut(dependent) {
+            if let Some(node) = self.nodes.get_mut(*dependent) {
                 node.needs.retain(|need| *need != id);
             }
         }
     }
 
-    fn new_id(&mut self) -> NodeId {
-        self.last_id += 1;
-        NodeId(self.last_id)
+    fn add_needs(&mut self, id: NodeId, needs: Edges) {
+        if let Some(node) = self.nodes.get_mut(id) {
+            node.needs.extend(needs);
+        }
     }
 }

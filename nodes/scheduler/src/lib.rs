@@ -12,6 +12,7 @@ mod blocks;
 mod catch_up;
 mod engine;
 mod graph;
+mod handle_map;
 mod history;
 mod job;
 #[cfg(feature = "testing")]
@@ -25,6 +26,7 @@ mod queue;
 mod recording;
 mod shelf;
 mod shortcut;
+mod slab;
 mod subscriptions;
 
 pub use archive::{
@@ -35,6 +37,7 @@ pub use catch_up::{
     Accepted, CatchUp, CheckedOperands, OfferedOperands, PageSearch, Round, Sources, Stage, StartSurvey,
 };
 pub use engine::{Admission, Counters, Engine};
+pub use handle_map::HandleMap;
 pub use history::OldBlock;
 pub use job::{Assignment, Job, JobId, Step};
 #[cfg(feature = "testing")]

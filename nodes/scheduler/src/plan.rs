@@ -15,7 +15,7 @@ use veilpay_protocol::{
     table::{FOOTER, TableGrants},
 };
 
-use crate::{Archive, Costs, Place, Policy};
+use crate::{Archive, Costs, HandleMap, Place, Policy};
 
 /// A job is never interrupted, so this is also about the longest that urgent work waits for a slot.
 pub const LARGE_JOB_US: u64 = 300_000;
@@ -84,10 +84,8 @@ impl Plan {
     /// It reads `archive`, to leave out what an older batch has already.
     pub fn new(block: &Block, costs: Costs, policy: &Policy, archive: &impl Archive) -> io::Result<Self> {
         let operations = block.batch(Tier::Covered).count();
-        let places = HashMap::with_capacity_and_hasher(operations, Default::default());
         let mut planner = Planner {
             costs,
-            places,
             look_ups_left: policy.look_ups_per_block,
             is_small: operations <= policy.look_ups_per_block,
             ..Planner::default()
@@ -121,7 +119,7 @@ pub fn covered(block: &Block) -> impl Iterator<Item = &Program> {
 struct Planner<'a> {
     costs: Costs,
     /// Every handle so far. It has no position if it is packed, or until its program is cut.
-    places: HashMap<Handle, Option<Position>>,
+    places: HandleMap<Option<Position>>,
     /// Those that the archive has.
     old: HashSet<Handle>,
     drafts: Vec<Draft<'a>>,
@@ -161,14 +159,13 @@ impl<'a> Planner<'a> {
     ) -> io::Result<Vec<&'a Computation>> {
         let mut steps = Vec::<&Computation>::with_capacity(program.computations.len());
         for step in &program.computations {
-            let known = self.places.len();
-            self.places.entry(step.result).or_default();
-            if self.places.len() == known {
+            if self.places.contains(step.result) {
                 continue;
             }
+            self.places.insert(step.result, None);
             manifest.push(step.result);
             // A handle hashes its operands, so it is new if one of them is. An input's bytes are as good as always new.
-            let is_new = |operand| self.places.contains_key(&operand) && !self.old.contains(&operand);
+            let is_new = |operand| self.places.contains(operand) && !self.old.contains(&operand);
             let seems_new = || {
                 matches!(step.operation, Operation::Input(_) | Operation::Verdict(_))
                     || step.operation.operands().any(is_new)
@@ -299,7 +296,7 @@ impl<'a> Planner<'a> {
     }
 
     fn position(&self, handle: Handle) -> Option<Position> {
-        *self.places.get(&handle)?
+        *self.places.get(handle)?
     }
 
     fn finish(self) -> Vec<Item> {

@@ -16,12 +16,11 @@ use std::{
     },
 };
 
-use alloy_primitives::map::HashMap;
 use bytes::{Buf, Bytes};
 use parking_lot::{Mutex, MutexGuard};
-use veilpay_protocol::Handle;
-use veilpay_scheduler::Home;
-use xxhash_rust::xxh3::xxh3_128_with_seed;
+use veilpay_protocol::{Handle, table::TableId};
+use veilpay_scheduler::{HandleMap, Home};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::record::{
     CHECKSUM_BYTES, Record, append_checksum, damage, has_checksum, is_damage, numbered_files, open_to_write,
@@ -37,13 +36,10 @@ const NEARBY_BYTES: usize = 4096;
 const STALE_AFTER_FILES: usize = 16;
 const STALE_BELOW_ONE_IN: usize = 8;
 
-/// Half as long as a handle. The seed is secret, so nobody can search for two handles with one key.
-type Key = [u64; 2];
-
 pub struct Loose {
     folder: PathBuf,
     seed: u64,
-    shards: Vec<Mutex<HashMap<Key, Slot>>>,
+    shards: Vec<Mutex<HandleMap<Slot>>>,
     /// The last is appended to. Lock a shard before this, and this before a file's tail.
     files: Mutex<Vec<Tenancy>>,
     unwritten_bytes: AtomicUsize,
@@ -97,8 +93,7 @@ impl Loose {
                 .or_else(|error| if is_damage(&error) { Ok(Vec::new()) } else { Err(error) })?;
             let (bytes, mut tenancy, mut offset) = (Bytes::from(bytes), Tenancy::new(number), 0);
             while let Some((home, record, length)) = loose.decode(bytes.slice(offset..)) {
-                let (key, mut shard) = loose.shard(record.handle);
-                shard.insert(key, tenancy.add(home, offset, length));
+                loose.shard(record.handle).insert(record.handle, tenancy.add(home, offset, length));
                 offset += length;
             }
             (tenancy.file.tail.lock().written, tenancy.appended) = (offset, tenancy.appended.max(1));
@@ -115,8 +110,7 @@ impl Loose {
     }
 
     pub fn put(&self, home: Home, record: &Record<impl Deref<Target = [u8]>>) {
-        let (key, mut shard) = self.shard(record.handle);
-        shard.insert(key, self.append(home, record));
+        self.shard(record.handle).insert(record.handle, self.append(home, record));
     }
 
     pub fn read(&self, handles: &[Handle]) -> io::Result<Vec<Option<(Home, Record)>>> {
@@ -142,11 +136,7 @@ impl Loose {
     }
 
     pub fn remove(&self, handle: Handle) {
-        let (key, mut shard) = self.shard(handle);
-        shard.remove(&key);
-        if shard.capacity() > 8 * shard.len().max(1024) {
-            shard.shrink_to_fit();
-        }
+        self.shard(handle).remove(handle);
     }
 
     pub fn homes(&self) -> BTreeSet<Home> {
@@ -174,7 +164,9 @@ impl Loose {
         for log in files {
             let (offset, bytes) = {
                 let mut tail = log.tail.lock();
-                tail.writing = std::mem::take(&mut tail.newest).into();
+                // The next bytes are about as many, and to grow the buffer would copy them again and again.
+                let next = Vec::with_capacity(tail.newest.len() + tail.newest.len() / 2);
+                tail.writing = std::mem::replace(&mut tail.newest, next).into();
                 (tail.written, tail.writing.clone())
             };
             if bytes.is_empty() {
@@ -196,7 +188,7 @@ impl Loose {
         let has_discarded =
             self.files.lock().iter_mut().fold(false, |any, it| any | std::mem::take(&mut it.has_discarded));
         for shard in self.shards.iter().filter(|_| has_discarded) {
-            shard.lock().retain(|_, slot| !slot.group.is_discarded.load(Relaxed));
+            shard.lock().retain(|slot| !slot.group.is_discarded.load(Relaxed));
         }
         let mut files = self.files.lock();
         let newest = files[files.len() - 1].file.number;
@@ -219,10 +211,10 @@ impl Loose {
         let written = file.tail.lock().written;
         let (bytes, mut offset) = (file.read(0, written)?, 0);
         while let Some((home, record, length)) = self.decode(bytes.slice(offset..)) {
-            let (key, mut shard) = self.shard(record.handle);
+            let mut shard = self.shard(record.handle);
             let is_this = |it: &&mut Slot| Arc::ptr_eq(&it.group.file, &file) && it.offset as usize == offset;
             if let Some(slot) =
-                shard.get_mut(&key).filter(is_this).filter(|it| !it.group.is_discarded.load(Relaxed))
+                shard.get_mut(record.handle).filter(is_this).filter(|it| !it.group.is_discarded.load(Relaxed))
             {
                 *slot = self.append(home, &record);
             }
@@ -259,13 +251,13 @@ impl Loose {
     }
 
     fn slot(&self, handle: Handle) -> Option<Slot> {
-        let (key, shard) = self.shard(handle);
-        shard.get(&key).filter(|slot| !slot.group.is_discarded.load(Relaxed)).cloned()
+        self.shard(handle).get(handle).filter(|slot| !slot.group.is_discarded.load(Relaxed)).cloned()
     }
 
-    fn shard(&self, handle: Handle) -> (Key, MutexGuard<'_, HashMap<Key, Slot>>) {
-        let hash = xxh3_128_with_seed(handle.0.as_slice(), self.seed);
-        ([hash as u64, (hash >> 64) as u64], self.shards[hash as usize % SHARDS].lock())
+    /// A table's handles share one.
+    fn shard(&self, handle: Handle) -> MutexGuard<'_, HandleMap<Slot>> {
+        let hash = xxh3_64_with_seed(&handle.0[..size_of::<TableId>()], self.seed);
+        self.shards[hash as usize % SHARDS].lock()
     }
 }
 
