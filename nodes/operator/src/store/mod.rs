@@ -72,6 +72,8 @@ const SYNC_EVERY: Duration = Duration::from_secs(5);
 /// Beyond this the disk is not keeping up, and nothing more should be taken in.
 const MAX_UNWRITTEN_BYTES: usize = 128 << 20;
 const TABLE_BYTES_WORTH_A_SYNC: usize = 8 << 20;
+/// After a rush, batches are completed several times as fast as one thread packs them.
+const PACKS_AT_ONCE: usize = 4;
 
 #[derive(Clone)]
 pub struct Store(Arc<Inner>);
@@ -247,8 +249,11 @@ impl Store {
         let (mut synced_at, mut put_off) = (Instant::now(), Vec::new());
         loop {
             self.0.packed.pause(Duration::ZERO)?;
-            if let Ok(listing) = self.0.to_pack.1.recv_timeout(WRITE_EVERY) {
-                match self.0.watchdog.during(FOR_SYNC, || self.pack_now(&listing)) {
+            let first = self.0.to_pack.1.recv_timeout(WRITE_EVERY);
+            let listings =
+                Vec::from_iter(first.into_iter().chain(self.0.to_pack.1.try_iter()).take(PACKS_AT_ONCE));
+            for (packed, listing) in self.pack_all(&listings).into_iter().zip(listings) {
+                match packed {
                     Err(error) if is_away(&error) => put_off.push(listing),
                     batch => self.0.newly_packed.lock().push(batch?),
                 }
@@ -261,6 +266,24 @@ impl Store {
                 put_off.drain(..).for_each(|listing| _ = self.0.to_pack.0.send(listing));
             }
         }
+    }
+
+    /// Each large one gets a thread.
+    fn pack_all(&self, listings: &[Listing]) -> Vec<io::Result<CompleteBatch>> {
+        let pack = |listing| self.0.watchdog.during(FOR_SYNC, || self.pack_now(listing));
+        std::thread::scope(|scope| {
+            let thread = || std::thread::Builder::new().name("store-pack".into());
+            let large = listings.iter().map(|it| (it.handles.len() > PAGE_ENTRIES).then_some(it));
+            let threads = Vec::from_iter(large.map(|it| {
+                let listing = it?;
+                thread().spawn_scoped(scope, move || pack(listing)).ok()
+            }));
+            let ends = threads.into_iter().zip(listings).map(|(thread, listing)| match thread {
+                Some(thread) => thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
+                None => pack(listing),
+            });
+            ends.collect()
+        })
     }
 
     /// It fails as [away] if the batch repeats a value that has left the disk since it was planned.
