@@ -44,6 +44,7 @@ const MAX_FORWARDED_CALLS: usize = 256;
 const MAX_FORWARDED_PER_CALLER: usize = 64;
 const MAX_REPLY_BYTES: usize = 1 << 30;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const TRY_MARKED_EVERY: Duration = Duration::from_secs(1);
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
 /// Asks for what follows the newest block of the locator that the source has. An empty one asks for block 0.
@@ -83,6 +84,8 @@ impl Tip {
 
 pub struct Mirror {
     sources: Vec<Url>,
+    /// The one to go back to. The others may be in other regions.
+    marked: Option<usize>,
     /// Counts on past the end of `sources`.
     current: AtomicUsize,
     failures_in_a_row: AtomicUsize,
@@ -121,10 +124,11 @@ impl Mirror {
     pub fn of_peers(args: &Args) -> Option<Self> {
         let replicas = (0..).zip(&args.replicas).filter(|(seat, _)| Some(*seat) != args.seat);
         let mut sources: Vec<_> = replicas.map(|(_, url)| url).chain(&args.mirror_of).cloned().collect();
-        let first = take_preferred(&mut sources).unwrap_or(rand::random::<u16>().into());
+        let marked = take_preferred(&mut sources);
         (!sources.is_empty()).then(|| Self {
             sources,
-            current: first.into(),
+            marked,
+            current: marked.unwrap_or(rand::random::<u16>().into()).into(),
             failures_in_a_row: 0.into(),
             warned_at: Mutex::default(),
             level_at: Mutex::new(Instant::now()),
@@ -213,11 +217,34 @@ impl Mirror {
 
     /// Ends only if the source has other final blocks.
     pub async fn follow(self: Arc<Self>, node: Arc<Parts>) -> anyhow::Result<()> {
+        let fetch = async {
+            loop {
+                match self.fetch_blocks(&node).await {
+                    Ok(()) => self.failures_in_a_row.store(0, Relaxed),
+                    Err(error) if error.is::<Alarm>() => return Err(error),
+                    Err(error) => self.leave_source(&error).await,
+                }
+            }
+        };
+        tokio::select! {
+            ended = fetch => ended,
+            ended = self.keep_returning(&node) => ended,
+        }
+    }
+
+    /// Goes back to the marked source whenever that is in touch, and has this mirror's final block.
+    async fn keep_returning(&self, node: &Parts) -> anyhow::Result<()> {
         loop {
-            match self.fetch_blocks(&node).await {
-                Ok(()) => self.failures_in_a_row.store(0, Relaxed),
-                Err(error) if error.is::<Alarm>() => return Err(error),
-                Err(error) => self.leave_source(&error).await,
+            sleep(TRY_MARKED_EVERY).await;
+            let is_away = |marked: &usize| *marked != self.current.load(Relaxed) % self.sources.len();
+            let Some(marked) = self.marked.filter(is_away) else { continue };
+            // No block is newer than this, so the reply has none.
+            let request = FeedRequest { sequence: u64::MAX, locator: node.chain.view().locator() };
+            let is_well =
+                |reply: FeedReply| reply.shares_a_block && reply.out_of_touch_for < SOURCE_STALE_AFTER;
+            if self.ask_at(&self.sources[marked], &request, drop).await.is_ok_and(|(reply, _)| is_well(reply))
+            {
+                self.current.store(marked, Relaxed);
             }
         }
     }
@@ -261,10 +288,19 @@ impl Mirror {
     }
 
     async fn ask(&self, request: &FeedRequest) -> anyhow::Result<(FeedReply, Vec<Arc<Block>>)> {
+        self.ask_at(self.source(), request, |bytes| self.received_bytes.store(bytes, Relaxed)).await
+    }
+
+    async fn ask_at(
+        &self,
+        source: &Url,
+        request: &FeedRequest,
+        on_length: impl Fn(usize),
+    ) -> anyhow::Result<(FeedReply, Vec<Arc<Block>>)> {
         let patience = PATIENCE * (1 << (self.failures_in_a_row.load(Relaxed) / self.sources.len()).min(2));
-        let url = format!("{}{FEED_PATH}", self.source().as_str().trim_end_matches('/'));
+        let url = format!("{}{FEED_PATH}", source.as_str().trim_end_matches('/'));
         let request = self.feed_client.post(url).body(postcard::to_stdvec(request)?);
-        let body = download(request, patience, |bytes| self.received_bytes.store(bytes, Relaxed)).await?;
+        let body = download(request, patience, on_length).await?;
         let decode = move || {
             let (reply, mut rest): (FeedReply, _) = postcard::take_from_bytes(&body)?;
             let records =

@@ -40,7 +40,7 @@ pub(super) async fn watch_tips(
             sleep(RESUBSCRIBE_DELAY).await;
         }
     };
-    tokio::join!(subscribe, poll(rpc, &new_head, tips));
+    tokio::join!(subscribe, poll(rpc, &new_head, tips), rpc.keep_returning());
 }
 
 async fn poll(rpc: &Rpc, new_head: &Notify, tips: &watch::Sender<Option<Tips>>) {

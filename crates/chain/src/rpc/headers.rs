@@ -75,7 +75,7 @@ fn quantity<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error>
 #[derive(Debug, Default)]
 pub(super) struct Furthest {
     finalized: Option<Header>,
-    head: u64,
+    pub head: u64,
     final_hashes: BTreeMap<u64, B256>,
 }
 

@@ -2,10 +2,12 @@
 //!
 //! Each client starts at the one that is marked, or else at a random one, which spreads the load. It stays there while it is
 //! answered. One call then sees what the last one saw, and a dead endpoint costs each client one delay.
+//! A follower goes back to the marked one once that is well again, since the others may be in other regions.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use alloy_primitives::U64;
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use reqwest::header::{ACCEPT_ENCODING, CACHE_CONTROL, CONTENT_TYPE};
@@ -16,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use veilpay_transport::endpoints::take_preferred;
 use veilpay_transport::http::time_for;
 
-use super::{Endpoint, Reply, Rpc, RpcError, is_read, message};
+use super::{Endpoint, Envelope, Reply, Rpc, RpcError, is_read, message};
 
 /// A replica that is out of touch with the others still answers, and sets this.
 const STALE_HEADER: &str = "ledger-stale";
@@ -27,10 +29,12 @@ const SILENCE_COUNTS_FOR: Duration = Duration::from_secs(30);
 /// During an election every replica is stale, so they are asked again after this pause.
 const STALE_PAUSE: Duration = Duration::from_millis(100);
 const BUSY_PAUSE: Duration = Duration::from_millis(100);
+const TRY_MARKED_EVERY: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 pub(super) struct Replicas {
     urls: Vec<Url>,
+    marked: Option<usize>,
     current: AtomicUsize,
 }
 
@@ -45,8 +49,8 @@ impl Replicas {
         let mut with_login = urls.iter().filter(|url| !url.username().is_empty() || url.password().is_some());
         (with_login.try_for_each(|url| veilpay_transport::cleartext::check(url, "the ledger's password")))
             .map_err(|exposed| RpcError::Unreachable(exposed.to_string()))?;
-        let first = take_preferred(&mut urls).unwrap_or_else(rand::random);
-        Ok(Self { current: AtomicUsize::new(first % urls.len()), urls })
+        let marked = take_preferred(&mut urls);
+        Ok(Self { current: AtomicUsize::new(marked.unwrap_or_else(rand::random) % urls.len()), marked, urls })
     }
 
     fn len(&self) -> usize {
@@ -100,6 +104,31 @@ impl Rpc {
     pub(crate) fn leaver(&self) -> impl FnOnce() {
         let replica = self.endpoint.replicas.current();
         move || self.endpoint.replicas.leave(replica)
+    }
+
+    /// Goes back to the marked endpoint whenever that is in touch and level with what was seen. No call waits for the
+    /// trial, and it never returns.
+    pub(crate) async fn keep_returning(&self) {
+        let replicas = &self.endpoint.replicas;
+        loop {
+            sleep(TRY_MARKED_EVERY).await;
+            let Some(marked) = replicas.marked.filter(|&marked| marked != replicas.current()) else {
+                continue;
+            };
+            let seen = self.endpoint.furthest.lock().head;
+            if self.fresh_height_at(marked).await.is_some_and(|height| height >= seen) {
+                replicas.current.store(marked, Relaxed);
+            }
+        }
+    }
+
+    async fn fresh_height_at(&self, replica: usize) -> Option<u64> {
+        const METHOD: &str = "eth_blockNumber";
+        let response = self.attempt(replica, &message(0, METHOD, json!([]))).await.ok();
+        let response = response.filter(|it| !it.headers().contains_key(STALE_HEADER))?;
+        let reply =
+            self.receive::<Envelope<U64>>(METHOD, Heard { replica, response, was_repeated: false }).await;
+        Some(reply.ok()?.result?.to())
     }
 
     /// Moves on from the replica if `read` fails, since it may have lost or damaged what the others still have.

@@ -24,12 +24,14 @@ mod types;
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
 use anyhow::{Context, anyhow, ensure};
+use futures::{StreamExt, stream};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Config, SnapshotPolicy};
 use parking_lot::Mutex;
@@ -67,6 +69,8 @@ const ENTRIES_KEPT: u64 = 16;
 /// Older ones go so many at a time. Each holds a block in memory, and each purge takes two synced writes.
 const ENTRIES_PURGED: u64 = 8;
 const CHECK_LEVEL_EVERY: Duration = Duration::from_millis(200);
+/// Across regions one takes up to 0.4 s and a block's transfer. One at a time, a healthy replica would look stale.
+const LEVEL_CHECKS_AT_ONCE: usize = 5;
 /// A replica that takes longer than this to reach the leader's head is behind again by then.
 const LEVEL_WITHIN: Duration = Duration::from_secs(2);
 /// Far longer than an election takes.
@@ -266,23 +270,28 @@ impl Replica {
 
     /// Opens the node to clients once it shows all that any replica showed before, and keeps checking.
     async fn keep_level(&self, node: &Parts) -> anyhow::Result<()> {
-        loop {
-            let asked_at = Instant::now();
-            if let Ok(((sequence, floor), _)) = self.ask_leader(Request::Head, || self.head_here()).await
-                && sequence > 0
-            {
-                let is_level =
-                    |view: &View| view.head().stamp.sequence >= sequence && view.finalized() >= floor;
-                self.inbox.chain().when(is_level).await;
-                *self.level_at.lock() = asked_at;
-                if asked_at.elapsed() < LEVEL_WITHIN && !node.is_ready() {
-                    self.is_current.store(true, Relaxed);
-                    node.witnesses.note_in(&self.folder).await?;
-                    node.mark_ready();
-                }
+        let check = async |asked_at: Instant| {
+            let ((sequence, floor), _) = self.ask_leader(Request::Head, || self.head_here()).await.ok()?;
+            (sequence > 0).then_some(())?;
+            let is_level = |view: &View| view.head().stamp.sequence >= sequence && view.finalized() >= floor;
+            self.inbox.chain().when(is_level).await;
+            Some(asked_at)
+        };
+        let times = stream::unfold(Duration::ZERO, async |pause| {
+            sleep(pause).await;
+            Some((Instant::now(), CHECK_LEVEL_EVERY))
+        });
+        let mut checks = pin!(times.map(check).buffered(LEVEL_CHECKS_AT_ONCE));
+        while let Some(outcome) = checks.next().await {
+            let Some(asked_at) = outcome else { continue };
+            *self.level_at.lock() = asked_at;
+            if asked_at.elapsed() < LEVEL_WITHIN && !node.is_ready() {
+                self.is_current.store(true, Relaxed);
+                node.witnesses.note_in(&self.folder).await?;
+                node.mark_ready();
             }
-            sleep(CHECK_LEVEL_EVERY).await;
         }
+        Ok(())
     }
 
     /// No node has called a higher block final before this call.

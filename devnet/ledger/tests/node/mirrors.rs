@@ -84,6 +84,26 @@ async fn a_mirror_passes_verdicts_on_says_when_it_is_out_of_touch_and_halts_if_f
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_mirror_goes_back_to_its_marked_source_once_that_is_up() {
+    const BYTES: usize = 50_000;
+    let site = Site::new();
+    let (_ledger, far) = site.start(100).await;
+    let near = mirror_of(&site, "near", std::slice::from_ref(&far));
+    let marked = Client { url: format!("http://{}#first", near.listen), ..far.clone() };
+    let (_mirror, client) = start_ready(mirror_of(&site, "mirror", &[marked, far.clone()])).await;
+    let (_near, near) = start_ready(near).await;
+    let mut nonces = 0..;
+    let has_carried_a_block = async || {
+        let (before, nonce) = (near.metric("rpc_sent_bytes_total").await?, nonces.next()?);
+        let input = Vec::from_iter((0..BYTES).map(|_| rand::random::<u8>())).into();
+        let tx = alloy_consensus::TxEip1559 { input, gas_limit: 5_000_000, ..count(nonce) };
+        client.included(far.send(Wallet(0).sign(tx)).await).await;
+        (near.metric("rpc_sent_bytes_total").await? - before > BYTES as u64).then_some(())
+    };
+    eventually("the marked source to carry a block", has_carried_a_block).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_mirror_that_is_cut_off_closes_its_websockets_and_takes_no_more() {
     use futures::StreamExt;
     let site = Site::new();
