@@ -56,6 +56,8 @@ pub struct Measurements {
     pub saving_s: f64,
     pub start_unix_s: f64,
     pub ended_s: f64,
+    #[serde(skip)]
+    pub is_unfinished: bool,
     pub operations: Operations,
     /// Those of them that no quota covered.
     pub best_effort: Operations,
@@ -137,6 +139,7 @@ impl Measurements {
             saving_s: 0.0,
             start_unix_s: 0.0,
             ended_s: 0.0,
+            is_unfinished: false,
             operations: Operations::default(),
             best_effort: Operations::default(),
             funding_operations: 0,
@@ -171,7 +174,10 @@ impl Measurements {
         measured.samples = json_lines::read_all(history, samples::FILE_ENDING)?;
         measured.offered.waits = json_lines::read_all(history, WAITS_ENDING)?;
         if measured.ended_s == 0.0 {
-            measured.offered.errors.push("the lead has not seen the run to its end".into());
+            measured.is_unfinished = true;
+            let error =
+                "the lead has not seen the run to its end, so waits that were still open are left out";
+            measured.offered.errors.push(error.into());
             measured.ended_s =
                 measured.samples.iter().map(|it| it.unix_s - measured.start_unix_s).fold(1.0, f64::max);
         }

@@ -1,6 +1,7 @@
 //! The report of `scenarios/README.md`, worked out from a saved history.
 
 mod attacks;
+mod by_time;
 mod limits;
 mod plot;
 mod regions;
@@ -47,6 +48,7 @@ pub struct Report {
     /// The same for each five seconds of the clock.
     decryptions_per_s_by_time: Vec<u32>,
     wait_s: BTreeMap<Class, Percentiles>,
+    by_time: by_time::ByTime,
     drain_s: f64,
     recovery_s: f64,
     asks_per_request: f64,
@@ -299,6 +301,7 @@ impl Report {
                 .into_iter()
                 .filter_map(|(class, all)| Some((class, Percentiles::of(all)?)))
                 .collect(),
+            by_time: by_time::ByTime::of(measured),
             drain_s: measured
                 .drained_at_s
                 .map_or(NEVER_S, |at_s| rounded((at_s - scenario.last_due_s()).max(0.0))),

@@ -42,7 +42,10 @@ pub fn distance(measured: &Measurements) -> Option<Distance> {
 
 /// A run on better links than the scenario's says nothing about the scenario. Worse ones only show in the figures.
 pub fn errors(measured: &Measurements) -> Vec<String> {
-    let Some(regions) = measured.scenario.regions else { return Vec::new() };
+    // Probes are gathered while the ledger is saved. A run that has not come so far has another error.
+    let Some(regions) = measured.scenario.regions.filter(|_| !measured.is_unfinished) else {
+        return Vec::new();
+    };
     let error = |(pair, trips): (usize, &RoundTrips)| {
         let ([one, other], lost, sent) = (Regions::PAIRS[pair], trips.lost(), trips.sent);
         let expected = sent as f64 * (1.0 - (1.0 - regions.loss).powi(2));

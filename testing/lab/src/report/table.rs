@@ -7,7 +7,7 @@ use veilpay_scenario::PadMode;
 use super::{Report, limits::Judged, regions::Link, resources::Return};
 use crate::measure::{Class, Fates, NEVER_S};
 
-fn seconds(value_s: f64) -> String {
+pub fn seconds(value_s: f64) -> String {
     if value_s >= NEVER_S { "never".into() } else { format!("{value_s:.2}") }
 }
 
@@ -90,6 +90,7 @@ impl fmt::Display for Report {
             let [p50, p99, max] = [wait.p50, wait.p99, wait.max].map(seconds);
             writeln!(f, "  {:<20}{:>9}{p50:>9}{p99:>9}{max:>9}", class.name(), wait.count)?;
         }
+        write!(f, "{}", self.by_time)?;
         writeln!(
             f,
             "{} operations at {:.0}/s; {:.0} decryptions/s at the peak; drain {} s",
