@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, try_join_all};
 use tokio::{
     task::block_in_place,
     time::{sleep, timeout, timeout_at},
@@ -175,12 +175,13 @@ impl Lead<'_> {
         say(&format!("setting up {} firms with {} workers", scenario.firms.count, scenario.firms.workers));
         let set_up = async {
             let registrar = target.registrar.as_ref().map(|identity| Registrar::new(ctx, identity));
-            let registrar = futures::future::OptionFuture::from(registrar).await.transpose()?;
+            let registrar = OptionFuture::from(registrar).await.transpose()?;
             let opening = setup::open(ctx, &ctx.sender(&target.funder), registrar.as_ref()).await?;
+            let opening = if target.has_large_machines { opening.on_large_machines() } else { opening };
             target.note(Milestone::Opened, &opening)?;
-            say("deploying the firms' contracts, and hiring");
-            let (fixtures, finalizing) = setup::hire(ctx, opening).await?;
-            say("proving bonuses ahead, while the operators accept set-up");
+            say("deploying the firms' contracts");
+            let (fixtures, finalizing) = setup::found(ctx, opening).await?;
+            say("hiring, and proving bonuses ahead");
             let (indexer, prover) = (fixtures.indexer.clone(), fixtures.prover.clone());
             let (prepared, last_blocks, attacks) = tokio::try_join!(
                 Prepared::new(ctx, fixtures, finalizing),
@@ -190,10 +191,10 @@ impl Lead<'_> {
                 Attacks::prepare(ctx, &indexer, &prover, self.junk_input_bytes)
             )?;
             say("all of set-up is final");
-            indexer.accepted_through(last_blocks.into_iter().fold(prepared.last_block, u64::max)).await?;
-            if let Some(registrar) = registrar {
-                registrar.cover_the_run().await?;
-            }
+            let accepted =
+                indexer.accepted_through(last_blocks.into_iter().fold(prepared.last_block, u64::max));
+            let covered = OptionFuture::from(registrar.as_ref().map(Registrar::cover_the_run));
+            tokio::try_join!(accepted, async { covered.await.transpose() })?;
             anyhow::Ok((indexer, prepared, attacks))
         };
         let patience = Duration::from_millis(scenario.ledger.block_ms.max(1000)) * SETUP_PATIENCE_BLOCKS

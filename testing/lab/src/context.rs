@@ -50,6 +50,10 @@ pub struct LoadContext {
     pub network: Arc<Network>,
     /// For encrypting. People read through clients of their own; see [`LoadContext::person`].
     pub client: Client,
+    /// Each has its own limit on calls to the ledger. With one for all, an employer would wait behind thousands of
+    /// strangers who check their denials.
+    pub employers_client: Client,
+    strangers_client: Client,
     /// People have devices of their own. With one queue for all, a payslip would be verified after a whole flood,
     /// or after other people's statements.
     pub bulk_verifiers: Arc<Verifiers>,
@@ -91,10 +95,14 @@ impl LoadContext {
         let watcher = Watcher::start(Rpc::new(&network.ledger)?).await.context("cannot reach the ledger")?;
         // For a payslip and a statement.
         let requests = 2 * population.workers.len() * population.scenario.pay.runs / population.shard.count;
+        let connect = || Client::connect(network.clone());
+        let (client, employers_client, strangers_client) = tokio::try_join!(connect(), connect(), connect())?;
         Ok(Arc::new(Self {
             deadline_s: population.scenario.last_due_s() + population.scenario.drain_s,
             population: Arc::new(population),
-            client: Client::connect(network.clone()).await?,
+            client,
+            employers_client,
+            strangers_client,
             bulk_verifiers: Arc::default(),
             runtime: Handle::current(),
             flood: FloodRuntime::start(network.clone()).await?,
@@ -128,6 +136,10 @@ impl LoadContext {
     /// The same, for use only [in the flood](Self::spawn_in_flood).
     pub fn new_flood_client(&self) -> Client {
         self.sockets.client_like(&self.flood.client)
+    }
+
+    pub fn new_strangers_client(&self) -> Client {
+        self.sockets.client_like(&self.strangers_client)
     }
 
     pub fn rpc(&self) -> &Rpc {
@@ -177,7 +189,8 @@ impl LoadContext {
     }
 
     fn spawn_on(self: &Arc<Self>, runtime: &Handle, task: impl Future<Output = Result<()>> + Send + 'static) {
-        self.load.spawn_on(self.clone().supervise(self.load_ended.clone(), Box::pin(task)), runtime);
+        // Each poll locks its token, so one for all would be every thread's lock.
+        self.load.spawn_on(self.clone().supervise(self.load_ended.child_token(), Box::pin(task)), runtime);
     }
 
     /// Runs something that the end of the load does not wait for. It lasts until [`Self::end_services`].

@@ -3,12 +3,15 @@
 //! When gateways refuse them, their retries can be more than a machine can make. Real employers and workers have other
 //! devices, so their transactions and payslips must not queue behind those.
 
-use std::{sync::Arc, thread::available_parallelism};
+use std::sync::Arc;
 
 use anyhow::Result;
 use tokio::runtime::{Builder, Handle, Runtime};
 use veilpay_client::Client;
+use veilpay_node::process::give_way;
 use veilpay_protocol::Network;
+
+const NICENESS: i32 = 1;
 
 pub struct FloodRuntime {
     pub handle: Handle,
@@ -21,11 +24,13 @@ pub struct FloodRuntime {
 struct Threads(Option<Runtime>);
 
 impl FloodRuntime {
-    /// It has a thread for every second core. Answers are verified elsewhere, which is over half of a read's work.
+    /// It has a thread for each core, since a host may take half of a machine, and these give way to all others.
     pub async fn start(network: Arc<Network>) -> Result<Self> {
-        let count = available_parallelism().map_or(1, usize::from).div_ceil(2);
-        let runtime =
-            Builder::new_multi_thread().worker_threads(count).thread_name("flood").enable_all().build()?;
+        let runtime = Builder::new_multi_thread()
+            .thread_name("flood")
+            .on_thread_start(|| give_way(NICENESS))
+            .enable_all()
+            .build()?;
         let (handle, threads) = (runtime.handle().clone(), Threads(Some(runtime)));
         let client = handle.spawn(Client::connect(network)).await??;
         Ok(Self { handle, client, _threads: threads })

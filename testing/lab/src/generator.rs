@@ -15,7 +15,7 @@ use crate::{
     model::miscounted,
     open_files::Reserve,
     progress::Progress,
-    setup::Finalizing,
+    setup::{self, Finalizing},
 };
 
 const POLL: Duration = Duration::from_millis(100);
@@ -30,10 +30,13 @@ pub struct Prepared {
 }
 
 impl Prepared {
+    /// Hires, and proves bonuses meanwhile.
     pub async fn new(ctx: &Arc<LoadContext>, fixtures: Fixtures, finalizing: Finalizing) -> Result<Self> {
         let indexer = fixtures.indexer.clone();
         let fixtures = Arc::new(fixtures);
-        let finish = async { crate::load::fund_limits(ctx, &fixtures, finalizing.last_block().await?).await };
+        let finish = async {
+            crate::load::fund_limits(ctx, &fixtures, setup::hire(ctx, &fixtures, finalizing).await?).await
+        };
         let (last_block, load) = tokio::join!(finish, Load::prepare(ctx, fixtures.clone()));
         Ok(Self { load, indexer, last_block: last_block? })
     }

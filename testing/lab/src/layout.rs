@@ -104,7 +104,7 @@ impl Layout {
 #[serde(deny_unknown_fields)]
 pub struct Group {
     pub count: usize,
-    /// Of each. They are only reported.
+    /// Of each. They are reported, and set the pace of hiring.
     pub cores: usize,
     pub runs: Vec<Service>,
 }

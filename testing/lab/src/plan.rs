@@ -301,6 +301,12 @@ impl Plan {
         self.machines.iter().map(|machine| machine.cores).sum()
     }
 
+    /// Whether every operator and replica has eight cores that are not only a namespace's.
+    pub fn has_large_machines(&self) -> bool {
+        let is_large = |node: &Process| self.machines.iter().any(|it| it.host == node.host && it.cores >= 8);
+        self.emulation.is_none() && self.nodes(Role::Operator).chain(self.nodes(Role::Ledger)).all(is_large)
+    }
+
     pub fn all(&self, service: Service) -> impl Iterator<Item = &Process> + Clone {
         self.processes.iter().filter(move |process| process.service == service)
     }

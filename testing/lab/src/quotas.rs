@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use alloy_primitives::Address;
 use anyhow::{Context, Result};
-use futures::{StreamExt, TryStreamExt, stream};
-use veilpay_chain::{Sender, Tx};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use veilpay_chain::{Pending, SendError, Sender, Tx};
 use veilpay_client::{Bucket, Prices, Quotas, Work};
 use veilpay_protocol::Identity;
 use veilpay_scenario::{Attack, Pad};
@@ -15,7 +15,7 @@ use crate::{context::LoadContext, load, population::Population, token};
 /// Each sponsor's quota is this many times the work that it will send: the least that the scenarios allow.
 pub const MULTIPLE: u64 = 2;
 const FOR_SETUP: Bucket = Bucket { capacity_ms: u64::MAX, refill_ms_per_s: 0 };
-/// Each waits for its block to be final. The ledger's pool takes 16,384 from one sender.
+/// Each waits for its block. The ledger's pool takes 16,384 from one sender.
 const GRANTS_AT_ONCE: usize = 12_288;
 
 /// The pad, as near as the ledger can price it: in whole milliseconds, and never free.
@@ -86,17 +86,24 @@ impl Registrar {
     /// Sets the prices, and lets every sponsor set up for free. Returns once that is in a block.
     pub async fn cover_setup(&self) -> Result<()> {
         let quotas = self.buckets().map(|(sponsor, _)| self.quotas.set_quota(sponsor, FOR_SETUP));
-        let all = stream::iter(quotas.chain([self.quotas.set_prices(prices(&self.population.scenario.pad))]));
-        let sent = all.map(async |tx: Tx| self.sender.send(tx.pipelined()).await?.included().await.map(drop));
-        sent.buffer_unordered(GRANTS_AT_ONCE).try_collect().await.context("cannot give quotas for set-up")
+        let all = quotas.chain([self.quotas.set_prices(prices(&self.population.scenario.pad))]);
+        self.send_all(all).map_ok(drop).try_collect().await.context("cannot give quotas for set-up")
     }
 
     /// Call it once all of set-up is in blocks, so that none of it is paid from these. Returns once they are final.
     pub async fn cover_the_run(&self) -> Result<()> {
         let all = self.buckets().map(|(sponsor, bucket)| self.quotas.set_quota(sponsor, bucket));
-        let sent = stream::iter(all)
-            .map(async |tx: Tx| self.sender.send(tx.pipelined()).await?.finalized().await.map(drop));
-        sent.buffer_unordered(GRANTS_AT_ONCE).try_collect().await.context("cannot give quotas")
+        let finalized = self.send_all(all).map_ok(async |it| it.finalized().await.map(drop));
+        finalized.try_buffer_unordered(usize::MAX).try_collect().await.context("cannot give quotas")
+    }
+
+    /// Gives each once it is in a block.
+    fn send_all(&self, all: impl Iterator<Item = Tx>) -> impl Stream<Item = Result<Pending, SendError>> {
+        let send = async |tx: Tx| {
+            let pending = self.sender.send(tx.pipelined()).await?;
+            pending.included().await.map(|_| pending)
+        };
+        stream::iter(all).map(send).buffer_unordered(GRANTS_AT_ONCE)
     }
 }
 

@@ -1,6 +1,6 @@
 //! The untimed part: gas money, quotas, one payroll contract for each firm, its treasury and its staff.
 //!
-//! The lead does what all shards share, which is [`open`]. Each shard then [`hire`]s for its own firms.
+//! The lead does what all shards share, which is [`open`]. Each shard then [`found`]s its own firms, and [`hire`]s.
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
@@ -35,17 +35,19 @@ use crate::{
 };
 
 const STORED_AT_ONCE: usize = 200;
-/// Firms that hire at once: enough to keep every core proving.
-const AT_ONCE: usize = 64;
+/// Firms that hire at once. Each first waits a block for its deposit, and most have a handful of workers.
+const AT_ONCE: usize = 256;
 /// One approval covers a firm's hiring, so all its salaries are proved before any is sent. A shard holds so many, or one firm's.
 const SALARIES_HELD: usize = 131_072;
 /// Each deployment waits for a block. Over all shards, these fill a few.
-const DEPLOYED_AT_ONCE: usize = 1024;
+const DEPLOYED_AT_ONCE: usize = 2048;
 /// Over all shards. An operator with two cores checks about as many, and a ledger node's memory grows with the size of
 /// its newest blocks. See journal/the-ledgers-memory.md.
 const INPUTS_PER_S: usize = 6_000;
-/// Inputs that are sent and in no block yet, over all shards.
-const INPUTS_IN_FLIGHT: usize = 3 * INPUTS_PER_S;
+/// Where every operator has a machine of eight cores. The ledger's leader then takes about six.
+const INPUTS_PER_S_ON_LARGE_MACHINES: usize = 10_000;
+/// So many seconds' worth of inputs may be sent and in no block yet.
+const IN_FLIGHT_S: usize = 3;
 /// 10,000 ether, the gas of a whole payday at a gwei.
 const MOST_GAS_MONEY_WEI: U256 = uint!(10_000_000_000_000_000_000_000_U256);
 
@@ -58,6 +60,13 @@ pub struct Opening {
     salt: B256,
     /// What each shard has been given for its people's gas.
     gas_money_wei: U256,
+    inputs_per_s: usize,
+}
+
+impl Opening {
+    pub fn on_large_machines(self) -> Self {
+        Self { inputs_per_s: INPUTS_PER_S_ON_LARGE_MACHINES, ..self }
+    }
 }
 
 /// Gives each shard its gas money and every sponsor its quota, and deploys the workbench.
@@ -80,12 +89,19 @@ pub async fn open(ctx: &LoadContext, funder: &Sender, registrar: Option<&Registr
     let deployment =
         ctx.sender(&owner).send(apps::deploy_workbench(ctx.network.contracts.decryption)).await?;
     let workbench = owner.address().create(deployment.included().await?.nonce);
-    Ok(Opening { from_block, workbench, salt: rand::random::<[u8; 32]>().into(), gas_money_wei })
+    Ok(Opening {
+        from_block,
+        workbench,
+        salt: rand::random::<[u8; 32]>().into(),
+        gas_money_wei,
+        inputs_per_s: INPUTS_PER_S,
+    })
 }
 
-/// Returns once all of this shard's set-up is on its way.
-pub async fn hire(ctx: &Arc<LoadContext>, opening: Opening) -> Result<(Fixtures, Finalizing)> {
-    let (population, Opening { from_block, workbench, salt, gas_money_wei }) = (&ctx.population, opening);
+/// Deploys this shard's firms, which have no staff yet.
+pub async fn found(ctx: &Arc<LoadContext>, opening: Opening) -> Result<(Fixtures, Finalizing)> {
+    let (population, Opening { from_block, workbench, salt, gas_money_wei, inputs_per_s }) =
+        (&ctx.population, opening);
     let backing = token::backing(ctx);
     let deployment = |firm: &Firm| {
         apps::found(
@@ -120,20 +136,26 @@ pub async fn hire(ctx: &Arc<LoadContext>, opening: Opening) -> Result<(Fixtures,
 
     let prover = Prover::new(ctx.client.clone(), ctx.recorder.clone())?;
     let mut fixtures = Fixtures { apps, prover, indexer, amounts: Vec::new(), openings: Vec::new() };
-    let finalizing = Finalizing::new(ctx.clone());
+    let finalizing = Finalizing::new(ctx.clone(), inputs_per_s);
     if population.shard.is_lead() {
         stock_workbench(ctx, &mut fixtures, &finalizing).await.context("cannot store the amounts")?;
     }
+    Ok((fixtures, finalizing))
+}
+
+/// Returns once all of this shard's set-up is final, and gives its last block.
+pub async fn hire(ctx: &LoadContext, fixtures: &Fixtures, finalizing: Finalizing) -> Result<u64> {
+    let population = &ctx.population;
     let workbench_users: HashSet<_> = load::firms_at_the_workbench(population).collect();
     let bank = Bank::open(ctx).await?;
     let held = Semaphore::new(SALARIES_HELD);
     let staff = async |firm: usize| {
         let _held = held.acquire_many(population.firms[firm].workers.len().min(SALARIES_HELD) as u32).await?;
-        staff(ctx, &fixtures, firm, workbench_users.contains(&firm), bank.as_ref(), &finalizing).await
+        staff(ctx, fixtures, firm, workbench_users.contains(&firm), bank.as_ref(), &finalizing).await
     };
     let firms = stream::iter(population.own_firms()).map(staff);
     firms.buffer_unordered(AT_ONCE).try_collect::<()>().await.context("cannot hire")?;
-    Ok((fixtures, finalizing))
+    finalizing.last_block().await
 }
 
 /// Set-up's transactions that are not final yet.
@@ -141,16 +163,19 @@ pub struct Finalizing {
     ctx: Arc<LoadContext>,
     /// Each gives the number of its block.
     transactions: Mutex<JoinSet<Result<u64, SendError>>>,
+    /// Over all shards.
+    inputs_per_s: usize,
     inputs_in_flight: Arc<Semaphore>,
     next_turn: Mutex<Instant>,
 }
 
 impl Finalizing {
-    fn new(ctx: Arc<LoadContext>) -> Self {
-        let inputs_in_flight = (INPUTS_IN_FLIGHT / ctx.population.shard.count).max(STORED_AT_ONCE);
+    fn new(ctx: Arc<LoadContext>, inputs_per_s: usize) -> Self {
+        let inputs_in_flight = (IN_FLIGHT_S * inputs_per_s / ctx.population.shard.count).max(STORED_AT_ONCE);
         Self {
             ctx,
             transactions: Mutex::default(),
+            inputs_per_s,
             inputs_in_flight: Arc::new(Semaphore::new(inputs_in_flight)),
             next_turn: Mutex::new(Instant::now()),
         }
@@ -162,7 +187,7 @@ impl Finalizing {
         let turn = Instant::now().max(*next_turn);
         *next_turn = turn
             + Duration::from_secs_f64(
-                (inputs * self.ctx.population.shard.count) as f64 / INPUTS_PER_S as f64,
+                (inputs * self.ctx.population.shard.count) as f64 / self.inputs_per_s as f64,
             );
         turn
     }
@@ -192,7 +217,7 @@ impl Finalizing {
     }
 
     /// Waits until they all are final.
-    pub async fn last_block(self) -> Result<u64> {
+    async fn last_block(self) -> Result<u64> {
         let blocks = self.transactions.into_inner().join_all().await;
         let last = blocks.into_iter().try_fold(0, |last, block| block.map(|block| block.max(last)));
         last.context("a transaction of set-up failed")

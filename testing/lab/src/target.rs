@@ -34,6 +34,7 @@ pub struct Target {
     pub funder: Arc<Identity>,
     /// Only a network that was started elsewhere may have none.
     pub registrar: Option<Arc<Identity>>,
+    pub has_large_machines: bool,
     /// The key nodes' identities, if they are at hand.
     key_nodes: Vec<Arc<Identity>>,
     spares: Vec<Address>,
@@ -91,6 +92,7 @@ impl Target {
             network: testbed.net().network().clone(),
             funder: Arc::new(plan.funder().clone()),
             registrar: Some(registrar),
+            has_large_machines: false,
             key_nodes: plan.nodes_of(Role::Key).map(|node| Arc::new(node.identity.clone())).collect(),
             spares: testbed.spares().iter().map(|&id| plan.node(id).identity.address()).collect(),
             witness: None,
@@ -114,6 +116,7 @@ impl Target {
             network,
             funder: Arc::new(plan.identity(FUNDER)?),
             registrar: Some(Arc::new(plan.identity(REGISTRAR)?)),
+            has_large_machines: plan.has_large_machines(),
             key_nodes: identities(Role::Key)?.into_iter().map(Arc::new).collect(),
             kind: Kind::Spread { records, remotes, bad_gateway },
         })
@@ -136,6 +139,7 @@ impl Target {
             network,
             funder: Arc::new(funder),
             registrar: registrar.map(Arc::new),
+            has_large_machines: false,
             key_nodes: Vec::new(),
             spares: Vec::new(),
             kind: Kind::Elsewhere { control: control.map(Rpc::new).transpose()?, reorgs: Arc::default() },

@@ -66,7 +66,7 @@ pub async fn play(ctx: Arc<LoadContext>, indexer: Arc<ChainIndexer>, index: usiz
         } else {
             // The history has the outcome, and the checker judges it.
             ctx.spawn(async move {
-                of.answer(of.request(&stranger(), &[handle], false)).await;
+                of.answer(of.request(&stranger(), &[handle])).await;
                 Ok(())
             });
         }

@@ -157,7 +157,7 @@ impl Clerk {
     fn of(ctx: &Arc<LoadContext>, fixtures: &Fixtures, firm: usize, runs: Arc<Runs>, begun: usize) -> Self {
         let employer = ctx.population.firms[firm].employer.clone();
         let keys = Keys { own: employer.clone(), wallet: None, payer: None };
-        let native = Native::new(ctx.client.clone(), keys, Duration::MAX);
+        let native = Native::new(ctx.employers_client.clone(), keys, Duration::MAX);
         Self { ctx: ctx.clone(), prover: fixtures.prover.clone(), native, employer, runs, begun }
     }
 
@@ -206,7 +206,7 @@ impl Host for Clerk {
 
     /// The endpoint may be a moment behind the one that reported a transaction as final.
     async fn view(&self, to: Address, calls: Vec<Bytes>) -> Result<Vec<Bytes>, HostError> {
-        let (rpc, block) = (self.ctx.client.rpc(), self.runs.progress.borrow().block);
+        let (rpc, block) = (self.ctx.employers_client.rpc(), self.runs.progress.borrow().block);
         while !rpc.header(Tag::Finalized).await.is_ok_and(|header| header.number >= block) {
             sleep(PAUSE).await;
         }

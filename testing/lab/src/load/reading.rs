@@ -51,15 +51,14 @@ impl LoadContext {
         Person { identity: person.identity.clone(), client, ..*person }
     }
 
-    /// A read of someone who has just arrived. `entitled` says that it is owed an answer even if it
-    /// never reaches the ledger.
-    pub fn request(&self, reader: &Identity, handles: &[Handle], entitled: bool) -> Decrypt {
-        self.request_through(&self.new_client(), reader, handles, None, false, entitled)
+    /// A read of someone who has just arrived, and is owed an answer only if the ledger allows it.
+    pub fn request(&self, reader: &Identity, handles: &[Handle]) -> Decrypt {
+        self.request_through(&self.new_strangers_client(), reader, handles, None, false, false)
     }
 
     /// The same, for values that no permanent grant covers.
     pub fn request_on_ledger(&self, reader: &Identity, handles: &[Handle]) -> Decrypt {
-        self.request_through(&self.new_client(), reader, handles, None, true, false)
+        self.request_through(&self.new_strangers_client(), reader, handles, None, true, false)
     }
 
     /// Has the probe ask key nodes for these directly, under a permit of the reader.

@@ -98,7 +98,7 @@ impl Audit {
             of.answer(direct).await;
             Ok(())
         });
-        ctx.answer(ctx.request(&self.auditor, &self.handles, false)).await;
+        ctx.answer(ctx.request(&self.auditor, &self.handles)).await;
         Ok(submitted.included().await.map(drop)?)
     }
 

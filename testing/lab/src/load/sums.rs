@@ -73,24 +73,25 @@ pub fn deposits(
 
 pub async fn prepare_chains(ctx: &LoadContext, fixtures: &Fixtures) -> Vec<Chain> {
     let (population, workbench) = (&ctx.population, fixtures.apps.workbench);
-    let chains =
-        chains(population).into_iter().zip(0..).filter(|(plan, _)| population.plays_firm(plan.firm)).map(
-            |(ChainPlan { due_s, firm, picks, start_cents }, id)| async move {
-                let to = Destination { app: workbench, sender: population.firms[firm].employer.address() };
-                let start = fixtures.prover.amount(to, start_cents).await.bytes;
-                let parts = picks.len().div_ceil(LINKS_IN_A_TRANSACTION).max(1);
-                let transaction = |part| {
-                    let call = Workbench::extendChainCall {
-                        chain: id,
-                        start: if part == 0 { start.clone() } else { Bytes::new() },
-                        picks: picks.chunks(LINKS_IN_A_TRANSACTION).nth(part).unwrap_or_default().to_vec(),
-                        isLast: part + 1 == parts,
-                    };
-                    Tx::call(workbench, &call).gas(BASE_GAS + GAS_PER_LINK * call.picks.len() as u64)
+    let chains = chains(population)
+        .into_iter()
+        .zip(0..)
+        .filter(|(plan, _)| population.plays_firm(plan.firm))
+        .map(|(ChainPlan { due_s, firm, picks, start_cents }, id)| async move {
+            let to = Destination { app: workbench, sender: population.firms[firm].employer.address() };
+            let start = fixtures.prover.amount(to, start_cents).await.bytes;
+            let parts = picks.len().div_ceil(LINKS_IN_A_TRANSACTION).max(1);
+            let transaction = |part| {
+                let call = Workbench::extendChainCall {
+                    chain: id,
+                    start: if part == 0 { start.clone() } else { Bytes::new() },
+                    picks: picks.chunks(LINKS_IN_A_TRANSACTION).nth(part).unwrap_or_default().to_vec(),
+                    isLast: part + 1 == parts,
                 };
-                Chain { id, due_s, firm, transactions: (0..parts).map(transaction).collect() }
-            },
-        );
+                Tx::call(workbench, &call).gas(BASE_GAS + GAS_PER_LINK * call.picks.len() as u64).pipelined()
+            };
+            Chain { id, due_s, firm, transactions: (0..parts).map(transaction).collect() }
+        });
     join_all(chains).await
 }
 

@@ -250,7 +250,7 @@ impl Machine {
         let opening = lead.reached(Milestone::Opened).await?;
         let ctx = LoadContext::connect(population, network, Sockets::Shared, Recorder::create(dir, writer)?)
             .await?;
-        let (fixtures, finalizing) = setup::hire(&ctx, opening).await?;
+        let (fixtures, finalizing) = setup::found(&ctx, opening).await?;
         let prepared = Prepared::new(&ctx, fixtures, finalizing).await?;
         self.records.note(Milestone::Hired, &prepared.last_block)?;
 

@@ -47,8 +47,8 @@ async fn a_read_that_a_funding_gives_up_is_a_violation_only_if_the_network_never
     let ctx =
         LoadContext::connect(population, net.network().clone(), Sockets::Shared, recorder).await.unwrap();
     let opening = setup::open(&ctx, net.funder(), None).await.unwrap();
-    let (fixtures, finalizing) = setup::hire(&ctx, opening).await.unwrap();
-    let (hired_at, runs) = (finalizing.last_block().await.unwrap(), Arc::<Runs>::default());
+    let (fixtures, finalizing) = setup::found(&ctx, opening).await.unwrap();
+    let (hired_at, runs) = (setup::hire(&ctx, &fixtures, finalizing).await.unwrap(), Arc::<Runs>::default());
     fixtures.indexer.accepted_through(hired_at).await.unwrap();
     ctx.start(Clock::starting_at(unix_s()));
     runs.begin(0);
