@@ -2,16 +2,12 @@
 //!
 //! A connection starts its calls one at a time, and all of them share its window. So a client with very many calls
 //! would queue them where neither it nor the gateway can tell a payslip from the rest, and needs more connections.
-//!
-//! A gateway pays for each call that it receives, even one that is given up. So calls that can wait do that here, while
-//! it has many that it has not taken on.
 
 use std::ops::Deref;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use veilpay_transport::http;
-use veilpay_transport::window::Window;
 
 /// Each takes 1,024 calls. Further ones wait inside the HTTP library.
 const MAX_CONNECTIONS: usize = 256;
@@ -23,7 +19,6 @@ const PACKED_CALLS: usize = 128;
 pub(crate) struct Connections {
     connector: http::Connector,
     open: Mutex<Vec<Open>>,
-    pub window: Window,
 }
 
 struct Open {

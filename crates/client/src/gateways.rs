@@ -18,6 +18,7 @@ use veilpay_protocol::gateway::{
 };
 use veilpay_protocol::{GatewayInfo, wire};
 use veilpay_transport::http;
+use veilpay_transport::window::Window;
 
 use crate::connections::{Connection, Connections};
 
@@ -61,6 +62,9 @@ pub(crate) struct Gateways {
 struct Gateway {
     url: Arc<str>,
     connections: Arc<Connections>,
+    /// A gateway pays for each call that it receives, even one that is given up. So this client's calls that can wait do
+    /// that here, while it has many that it has not taken on.
+    window: Window,
     blame: Mutex<Option<(Blame, Instant)>>,
 }
 
@@ -75,7 +79,9 @@ impl Gateways {
     }
 
     fn untried(gateways: impl Iterator<Item = (Arc<str>, Arc<Connections>)>) -> Self {
-        let gateway = |(url, connections)| Arc::new(Gateway { url, connections, blame: Mutex::default() });
+        let gateway = |(url, connections)| {
+            Arc::new(Gateway { url, connections, window: Window::default(), blame: Mutex::default() })
+        };
         Self {
             gateways: gateways.map(gateway).collect(),
             picks: AtomicUsize::new(rand::random::<u16>().into()),
@@ -187,9 +193,9 @@ impl Route {
     pub fn decrypt(&self, call: &DecryptCall, can_wait: bool) -> Reply {
         let (gateway, is_copy, call) = (self.0.clone(), call.hedge > 0, Bytes::from(wire::encode(call)));
         let begin = async move {
-            let Gateway { connections, url, .. } = &*gateway;
+            let Gateway { connections, url, window, .. } = &*gateway;
             let (_place, connection) = match can_wait {
-                true => (Some(connections.window.enter(is_copy).await), connections.for_call_that_can_wait()),
+                true => (Some(window.enter(is_copy).await), connections.for_call_that_can_wait()),
                 false => (None, connections.least_busy()),
             };
             let url = format!("{url}{DECRYPT_PATH}");
