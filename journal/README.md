@@ -842,6 +842,8 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`recovery-promises-withdrawn-money`](bugs/recovery-promises-withdrawn-money.md) | The page said that a spare gets "your money". |  | Fixed |
 | [`reference-ignores-capitals`](bugs/reference-ignores-capitals.md) | After `claim-aB3`, an equal `claim-Ab3` was called done and not paid. |  | Fixed |
 | [`review-calls-wages-bonuses`](bugs/review-calls-wages-bonuses.md) | The JSON review called all itemised pay `bonuses`. |  | Fixed |
+| [`permit-for-a-later-hour`](bugs/permit-for-a-later-hour.md) | A page could have a wallet sign today for next month's pay. | R7 | Fixed |
+| [`verdict-of-an-unseen-fork`](bugs/verdict-of-an-unseen-fork.md) | A read that nothing allowed held its place at a gateway until it expired. |  | Fixed |
 | [`run-totals-count-twice`](bugs/run-totals-count-twice.md) | Two runs of $2,800 in all added up to $5,600. |  | Fixed |
 | [`safe-publishes-its-reader`](bugs/safe-publishes-its-reader.md) | A Safe that signed in published the key to its firm's books and money. |  | Fixed |
 | [`slow-finality-locks-money`](bugs/slow-finality-locks-money.md) | On a slow chain, deposits went in and nothing came out. |  | Fixed |
@@ -862,6 +864,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 
 | Entry | Date | Superseded? |
 |---|---|---|
+| [A key node's signatures, eight at a time](signatures-on-lanes.md) | 2027-01-10 | |
 | [Only gateways wait](only-gateways-wait.md) | 2027-01-10 | |
 | [A benchmark for a national payday](a-benchmark-for-a-national-payday.md) | 2027-01-08 | |
 | [Rehearsing payday](rehearsing-payday.md) | 2027-01-08 | |
@@ -885,7 +888,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [Gateways and the client](gateways.md) | 2027-01-04 | Superseded by [hedged-reads](hedged-reads.md), and then by [reads-that-cannot-collapse](reads-that-cannot-collapse.md) |
 | [Key nodes: nothing left to do after finality](key-nodes.md) | 2027-01-04 | Its polls and queues are superseded by [reads-that-cannot-collapse](reads-that-cannot-collapse.md) |
 | [A backlog whose readers leave](readers-who-leave.md) | 2027-01-09 | |
-| [One permit for an hour of reads](sessions.md) | 2027-01-10 | |
+| [One permit for an hour of reads](sessions.md) | 2027-01-10 | Permits now [name a block](bugs/permit-for-a-later-hour.md) |
 
 ## Operators
 
@@ -972,7 +975,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [A firm of the first release is read, settled and moved](old-firms-only-move.md) | 2027-01-10 | |
 | [Clients write only to their own release's contracts](one-version-check.md) | 2027-01-10 | |
 | [An hour binds only strangers](slow-finality.md) | 2027-01-10 | |
-| [An account, a permit and a table's row](three-formats.md) | 2027-01-10 | |
+| [An account, a permit and a table's row](three-formats.md) | 2027-01-10 | The account was never used, and is deleted |
 | [A column is read, or a clerk has said to ignore it](unread-columns.md) | 2027-01-10 | |
 | [A wallet holds its own money](wallets-hold-their-money.md) | 2027-01-10 | |
 | [What an approver sees](what-an-approver-sees.md) | 2027-01-10 | |

@@ -2,6 +2,22 @@
 //!
 //! A dealing holds a parcel for each seat, whether or not its node is present, and anyone can check every parcel. So
 //! nobody complains or waits: any `threshold` valid dealings give every seat its share, now or later.
+//!
+//! A dealing is the commitments to a polynomial of `threshold` coefficients, and a parcel of 1,904 bytes for each seat.
+//! A previous member deals its own share, so its first commitment is its public share.
+//!
+//! A parcel is the share in 16 limbs of 16 bits, encrypted to the seat's dealing key `P`. It is as an input of format 2
+//! without `C_i`, `D` or tag: the range proof is about the masked points, on `G` and `P`.
+//!
+//! ```text
+//! statement = Transcript("veilpay/dealing/v2")
+//!     chain-id u64,  contract,  serial u64,  threshold u64,  dealing-keys (all, joined),  previous-keys (empty for a new key),
+//!     dealer u64,  commitments,  seat u64,  key = P,  limbs = ciphertext
+//! check:  the proofs,   Σ 65536^i hint_i = 0,   Σ 65536^i masked_i = the committed polynomial at seat + 1
+//! ```
+//!
+//! A seat without a valid key gets zero bytes, and at least `threshold` seats must have one. The new polynomial sums a
+//! threshold of valid dealings, each times its dealer's Lagrange coefficient at 0.
 
 mod parcel;
 #[cfg(test)]
