@@ -6,7 +6,7 @@ SEED ?= 4101
 
 export PATH := $(CURDIR)/.tools/bin:$(CURDIR)/bin:$(PATH)
 
-.PHONY: build dist demo bench bench-pages bench-ledger conformance bench-operator bench-gateway fuzz fuzz-lanes time-lanes mutants audit payroll-under-faults powercut test test-stages test-faults test-programs check-web lint test-rust test-contracts test-alerts test-record test-web test-harness test-nginx test-open-bugs openapi programs pages tools
+.PHONY: build dist demo bench bench-pages bench-ledger conformance bench-operator bench-gateway fuzz fuzz-lanes time-lanes mutants audit payroll-under-faults powercut test test-stages test-faults test-programs check-web lint test-rust test-contracts test-alerts test-record test-web test-harness test-nginx test-open-bugs test-s3 openapi programs pages tools
 
 # bin/veilpay with the pages in it, and bin/veilpay-lab.
 build: pages
@@ -107,10 +107,12 @@ test: tools
 		$(addprefix timed-,lint test-alerts test-record test-contracts) test-stages; \
 		code=$$?; echo; cat $(TIMES); exit $$code
 
+# The S3 server comes from conda-forge, so a machine that has neither it nor micromamba goes without that test.
+WITH_S3 := $(if $(shell command -v weed || command -v micromamba),test-s3)
 test-stages:
 	$(MAKE) -j -Otarget timed-check-web timed-test-programs
 	$(MAKE) -k BUILT="-o check-web -o test-programs" \
-		$(SIDE_BY_SIDE) $(addprefix timed-,test-rust test-web test-harness test-nginx test-open-bugs); \
+		$(SIDE_BY_SIDE) $(addprefix timed-,test-rust test-web test-harness test-nginx test-open-bugs $(WITH_S3)); \
 		code=$$?; $(MAKE) timed-test-faults && exit $$code
 
 # Nothing is built again (-o) once tests are using it.
@@ -171,6 +173,9 @@ check-web: pages
 test-web: tools check-web test-programs
 	tools/chromium.sh
 	VEILPAY_BIN=$(CURDIR)/target/debug/veilpay npx vitest run
+
+test-s3: test-programs
+	weed=$$(tools/seaweedfs.sh) && WEED=$$weed cargo test --locked --workspace --lib an_s3_server -- --ignored
 
 test-harness: test-programs
 	testing/harness/test.py

@@ -57,7 +57,7 @@ pub async fn run(operator: &Arc<Operator>, capacity: Capacity) -> io::Result<Inf
 /// From the block that peers have settled.
 async fn copy_back_to(operator: &Arc<Operator>, settled: u64, capacity: Capacity) -> io::Result<()> {
     let mut sources = Sources::new(operator.index, operator.peers.len());
-    let mut newest = operator.surveyed.load(Relaxed);
+    let (mut newest, mut copied_bytes) = (operator.surveyed.load(Relaxed), 0);
     while newest > settled {
         let oldest = (settled + 1).max(newest.saturating_sub(BLOCKS_PER_CALL - 1));
         let (store, batches) =
@@ -70,8 +70,9 @@ async fn copy_back_to(operator: &Arc<Operator>, settled: u64, capacity: Capacity
         let copies = stream::iter(roots).map(|(batch, root)| Copy::begin(operator, batch, root, capacity));
         let (mut copies, mut round) = (copies.buffered(BLOCKS_AT_ONCE).fuse(), Vec::<Copy>::new());
         loop {
-            // Votes come first, and the disk must not take what its bucket cannot.
-            while !operator.ctx.is_serving() || operator.store.window().is_some_and(Window::is_overfull) {
+            // Votes come first. And a disk takes no more of the past than a window, unless its bucket keeps up.
+            let is_full = |window: &Window| window.is_overfull() && copied_bytes > window.bucket.window_bytes;
+            while !operator.ctx.is_serving() || operator.store.window().is_some_and(is_full) {
                 sleep(POLL).await;
             }
             while round.len() < BATCHES_PER_ROUND
@@ -86,6 +87,8 @@ async fn copy_back_to(operator: &Arc<Operator>, settled: u64, capacity: Capacity
             ask_a_peer(operator, &mut sources, &mut round).await;
             let (operator, whole) =
                 (operator.clone(), Vec::from_iter(round.extract_if(.., |it| it.is_whole())));
+            copied_bytes +=
+                whole.iter().flat_map(|it| it.values.values()).map(|it| it.len() as u64).sum::<u64>();
             spawn_blocking(move || whole.into_iter().try_for_each(|it| it.pack(&operator))).await??;
             if sources.have_all_disappointed() {
                 return Ok(());

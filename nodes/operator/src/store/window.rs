@@ -199,12 +199,12 @@ impl Packed {
                 self.mend(window, segment, &moved).and_then(|()| self.trim(window, rounds))
             })
         };
-        let failure = round(rounds).err().filter(|it| it.kind() != io::ErrorKind::Interrupted);
-        let failure = failure.map(|it| it.to_string());
-        if let (None, Some(error)) =
-            (std::mem::replace(&mut window.last_round.lock().failure, failure.clone()), failure)
+        let error = round(rounds).err().filter(|it| it.kind() != io::ErrorKind::Interrupted);
+        let failure = error.as_ref().map(io::Error::to_string);
+        if std::mem::replace(&mut window.last_round.lock().failure, failure.clone()) != failure
+            && let Some(error) = error
         {
-            tracing::error!(error, "cannot move history to the bucket, so the disk may outgrow its window");
+            tracing::error!(?error, "cannot move history to the bucket, so the disk may outgrow its window");
         }
         let next = {
             let moved = window.moved.read();

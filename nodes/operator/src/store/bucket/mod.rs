@@ -222,10 +222,13 @@ impl Link {
                 request.await
             }
         };
-        *self.trouble.lock() = match &sealed {
-            Err(error) if !is_damage(error) => Some(error.to_string()),
-            _ => (asked_at.elapsed() > PATIENCE).then(slow),
-        };
+        let error = sealed.as_ref().err().filter(|it| !is_damage(it) && !self.closed.is_cancelled());
+        let trouble = error.map(io::Error::to_string).or_else(|| (asked_at.elapsed() > PATIENCE).then(slow));
+        if std::mem::replace(&mut *self.trouble.lock(), trouble.clone()) != trouble
+            && let Some(error) = error
+        {
+            tracing::error!(?error, "cannot read the bucket");
+        }
         let cipher = moved.cipher();
         let open = |(sealed, block): (&[u8], u64)| {
             let mut bytes = sealed.to_vec();

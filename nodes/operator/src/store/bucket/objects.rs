@@ -22,6 +22,8 @@ use crate::{
     store::record::{damage, read_at},
 };
 
+const MAX_LOGGED_CHARS: usize = 1000;
+
 pub enum Objects {
     /// It is never created, since it may be on a disk that is not mounted.
     Folder(PathBuf),
@@ -68,9 +70,7 @@ impl Objects {
                 })
                 .await
             }
-            Self::S3(client) => {
-                client.put(&name.into(), bytes.into()).await.map(drop).map_err(io::Error::other)
-            }
+            Self::S3(client) => client.put(&name.into(), bytes.into()).await.map(drop).map_err(in_short),
         }
     }
 
@@ -91,9 +91,28 @@ impl Objects {
             Err(_) if client.head(&name.into()).await.is_ok_and(|it| it.size < end) => {
                 Err(damage("it is cut short"))
             }
-            Err(error) => Err(io::Error::other(error)),
+            Err(error) => Err(in_short(error)),
         }
     }
+}
+
+/// An operator's status is public, and a server's words may name the bucket and the key. Those show only in `Debug`.
+fn in_short(error: object_store::Error) -> io::Error {
+    use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
+    let summary = match error {
+        PermissionDenied { .. } | Unauthenticated { .. } => "it refuses the keys",
+        NotFound { .. } => "it does not exist",
+        _ => "it cannot be reached, or answers with an error; see the log",
+    };
+    let details: String = error.to_string().chars().take(MAX_LOGGED_CHARS).collect();
+    io::Error::other(Failure { summary, details })
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{summary}")]
+struct Failure {
+    summary: &'static str,
+    details: String,
 }
 
 async fn in_folder<T: Send + 'static>(

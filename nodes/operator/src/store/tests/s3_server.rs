@@ -61,7 +61,7 @@ impl S3Server {
         while let Err(error) = bucket.put("ready", "yes".into()) {
             assert!(
                 start.elapsed() < PATIENCE,
-                "{error}\n{}",
+                "{error:?}\n{}",
                 fs::read_to_string(folder.join("log")).unwrap()
             );
             std::thread::sleep(Duration::from_millis(100));
