@@ -7,6 +7,7 @@
 
 mod bucket;
 mod catalog;
+mod health;
 mod index;
 mod integrity;
 mod kept;
@@ -46,9 +47,10 @@ use veilpay_scheduler::{Archive, CompleteBatch, Computed, Home, Listing, Place, 
 
 pub use self::{
     bucket::Bucket,
+    health::Damaged,
     integrity::Integrity,
     migration::migrate,
-    packed::{Damaged, Found},
+    packed::Found,
     reader::Reader,
     record::Record,
     wanted::Purpose,

@@ -1,9 +1,9 @@
 //! All complete batches: a [`Catalog`] of packs, the [`Segments`] that hold them, and an [`Index`] of their handles.
 //!
-//! A reader that meets damage waits until it is repaired. So damage costs time, and no caller can mistake it for a
+//! A reader that meets [damage](super::health) waits until it is repaired. So damage costs time, and no caller can mistake it for a
 //! value that does not exist. No reader waits for a segment that has left the [`Window`]: it is told that it is away.
 
-use std::{collections::BTreeMap, io, ops::Range, path::Path, sync::Arc, time::Duration};
+use std::{io, path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
@@ -17,10 +17,11 @@ use veilpay_scheduler::CompleteBatch;
 use super::{
     Integrity,
     bucket::{Bucket, Fetches, Moved},
-    catalog::{Catalog, Pack, is_lost},
+    catalog::{Catalog, Pack},
+    health::Health,
     index::{Incomplete, Index, Prefer},
     pack::{Chunk, ChunkAt, PackReader, Packer},
-    record::{Record, away, closed, is_damage, read_at},
+    record::{Record, away, read_at},
     run::Entry,
     segments::{SEGMENT_BYTES, Segments},
     window::{LEAST_SEGMENTS, MOVED, Window},
@@ -36,17 +37,10 @@ pub struct Packed {
     pub(super) index: Index,
     pub(super) segments: Segments,
     pub(super) window: Option<Window>,
-    integrity: Integrity,
-    health: Mutex<Health>,
-    changed: Condvar,
-    damage_found: Notify,
-}
-
-#[derive(Default)]
-struct Health {
-    damaged: BTreeMap<u32, Pack>,
-    is_closed: bool,
-    has_no_repairs: bool,
+    pub(super) integrity: Integrity,
+    pub(super) health: Mutex<Health>,
+    pub(super) changed: Condvar,
+    pub(super) damage_found: Notify,
 }
 
 pub enum Found<T> {
@@ -70,23 +64,6 @@ pub struct Located {
 impl Located {
     fn offset(&self) -> u64 {
         self.pack.offset + self.chunk.at.offset() as u64
-    }
-}
-
-/// A pack that readers are waiting for.
-#[derive(Clone, Copy)]
-pub struct Damaged {
-    number: u32,
-    pack: Pack,
-}
-
-impl Damaged {
-    pub fn batch(&self) -> CompleteBatch {
-        self.pack.complete()
-    }
-
-    pub fn values(&self) -> usize {
-        self.pack.values as usize
     }
 }
 
@@ -289,87 +266,6 @@ impl Packed {
         Ok((pack.len(), entries.chain([self.own_entry(number, &pack)]).collect()))
     }
 
-    /// Has the pack repaired on the disk if it is not whole there, whether or not the bucket has its segment.
-    pub(super) fn check_on_disk(&self, number: u32) -> io::Result<()> {
-        let pack = self.pack(number)?;
-        if pack.is_dropped() {
-            Ok(())
-        } else {
-            self.once_repaired(number, || self.on_disk(&pack, |it| it.scan().map(drop)))
-        }
-    }
-
-    pub fn next_damaged(&self) -> Option<Damaged> {
-        self.health.lock().damaged.last_key_value().map(|(&number, &pack)| Damaged { number, pack })
-    }
-
-    /// Returns at once if damage was found since the last call. Only one task may wait.
-    pub async fn damage_found(&self) {
-        self.damage_found.notified().await;
-    }
-
-    pub fn salvage(&self, damaged: &Damaged) -> Vec<Record> {
-        self.on_disk(&damaged.pack, |it| it.salvage())
-    }
-
-    /// `records` are all of the batch, in the manifest's order.
-    pub fn repair(&self, damaged: &Damaged, records: &[Record]) -> io::Result<()> {
-        let mut packer = Packer::new(damaged.pack, self.catalog.seed);
-        packer.add(records);
-        let (pack, bytes) = packer.finish();
-        if pack != damaged.pack {
-            return Err(self.cut(damaged.number, format!("its {} is not the ledger's", pack.batch)));
-        }
-        self.segments.write(&pack, &bytes)?;
-        self.health.lock().damaged.remove(&damaged.number);
-        self.changed.notify_all();
-        Ok(())
-    }
-
-    /// A lost file damages thousands of packs in a row. They go together, or each would cost a wait and a restart.
-    pub fn give_up(&self, damaged: &Damaged, reason: &str) -> io::Error {
-        let mut are_lost = BTreeMap::new();
-        let is_damaged = |number: u32| match self.catalog.get(number) {
-            Ok(pack) if pack.is_dropped() => true,
-            Ok(pack) => match self.window.as_ref().zip(self.moved(pack.segment)) {
-                Some((window, moved)) if pack.segment != damaged.pack.segment => *are_lost
-                    .entry(pack.segment)
-                    .or_insert_with(|| window.probe(&moved).is_err_and(|it| is_damage(&it))),
-                _ => self.on_disk(&pack, |it| it.scan()).is_err_and(|it| is_lost(&it)),
-            },
-            Err(error) => is_lost(&error),
-        };
-        self.drop_around(
-            damaged.number,
-            is_damaged,
-            format!("{} cannot be repaired: {reason}", damaged.pack.batch),
-        )
-    }
-
-    /// While a store is being moved, nothing repairs it. A pack that stays damaged is then given up, to be moved again.
-    pub(super) fn forgo_repairs(&self) {
-        self.health.lock().has_no_repairs = true;
-    }
-
-    /// Ends every wait with an error.
-    pub(super) fn close(&self) {
-        self.health.lock().is_closed = true;
-        self.changed.notify_all();
-        self.window.iter().for_each(|window| window.bucket.close());
-    }
-
-    pub(super) fn wait_until_closed(&self) -> io::Error {
-        self.changed.wait_while(&mut self.health.lock(), |health| !health.is_closed);
-        closed()
-    }
-
-    /// Fails if the store is closed before the time is up.
-    pub(super) fn pause(&self, time: Duration) -> io::Result<()> {
-        let mut health = self.health.lock();
-        self.changed.wait_while_for(&mut health, |health| !health.is_closed, time);
-        if health.is_closed { Err(closed()) } else { Ok(()) }
-    }
-
     fn find<T>(
         &self,
         name: &[u8],
@@ -419,7 +315,7 @@ impl Packed {
         })
     }
 
-    fn on_disk<T>(&self, pack: &Pack, read: impl FnOnce(&PackReader) -> T) -> T {
+    pub(super) fn on_disk<T>(&self, pack: &Pack, read: impl FnOnce(&PackReader) -> T) -> T {
         read(
             &self
                 .reader(pack, &|offset, length| read_at(&*self.segments.file(pack.segment)?, offset, length)),
@@ -432,50 +328,6 @@ impl Packed {
         segment: &'a dyn Fn(u64, usize) -> io::Result<Bytes>,
     ) -> PackReader<'a> {
         PackReader { pack, seed: self.catalog.seed, segment }
-    }
-
-    fn once_repaired<T>(&self, number: u32, read: impl Fn() -> io::Result<T>) -> io::Result<T> {
-        let error = match read() {
-            Err(error) if is_damage(&error) => error,
-            outcome => return outcome,
-        };
-        let pack = self.pack(number)?;
-        if self.health.lock().has_no_repairs {
-            return read().map_err(|error| self.give_up(&Damaged { number, pack }, &error.to_string()));
-        }
-        if self.health.lock().damaged.insert(number, pack).is_none() {
-            tracing::error!(%error, "a pack is damaged, and is being repaired; check the disk");
-            self.damage_found.notify_one();
-        }
-        self.changed
-            .wait_while(&mut self.health.lock(), |it| it.damaged.contains_key(&number) && !it.is_closed);
-        self.pause(Duration::ZERO).and_then(|()| read())
-    }
-
-    pub(super) fn pack(&self, number: u32) -> io::Result<Pack> {
-        let is_entry_lost = |number| self.catalog.get(number).is_err_and(|it| is_lost(&it));
-        self.catalog.get(number).map_err(|error| {
-            if is_lost(&error) { self.drop_around(number, is_entry_lost, error) } else { error }
-        })
-    }
-
-    /// The last resort: the operator starts again without this pack and its lost neighbours, and catches up.
-    fn drop_around(
-        &self,
-        number: u32,
-        mut is_lost: impl FnMut(u32) -> bool,
-        reason: impl std::fmt::Display,
-    ) -> io::Error {
-        let packs = Range {
-            start: (0..number).rev().take_while(|&it| is_lost(it)).last().unwrap_or(number),
-            end: (number + 1..self.catalog.len()).take_while(|&it| is_lost(it)).last().unwrap_or(number) + 1,
-        };
-        self.catalog.drop_at_next_start(packs).err().unwrap_or_else(|| self.integrity.condemn(reason))
-    }
-
-    /// The same for a pack of a history that is gone, which takes all later ones with it.
-    fn cut(&self, number: u32, reason: impl std::fmt::Display) -> io::Error {
-        self.catalog.cut_at_next_start(number).err().unwrap_or_else(|| self.integrity.condemn(reason))
     }
 
     fn entry(&self, name: &[u8], pack: u32, chunk: ChunkAt) -> Entry {
