@@ -310,8 +310,9 @@ impl Coordinator {
 
     /// Hands out jobs for every slot and the reserve.
     fn dispatch(&mut self) -> Result<()> {
-        let mut jobs = Vec::new();
-        while self.reserve.wants_job(&self.crew, self.engine.running_jobs())
+        // Late arithmetic should idle no slot. But if the cores are too few for it, more jobs would only wait longer.
+        let (mut jobs, past_their_slots) = (Vec::new(), self.workers.past_their_slots().min(self.crew.slots));
+        while self.reserve.wants_job(&self.crew, self.engine.running_jobs().saturating_sub(past_their_slots))
             && !self.crew.is_led_by_another
             && self.catch_up.may_work(&self.engine)
             && !self.operator.store.is_congested()

@@ -15,7 +15,10 @@ mod timetable;
 
 use std::{
     io,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -124,6 +127,9 @@ pub struct Workers {
     loaders: crossbeam_channel::Sender<(Vec<Assignment>, PadMode)>,
     events: mpsc::UnboundedReceiver<WorkerEvent>,
     while_fit: watch::Sender<Progress>,
+    /// Only this process's slots count here.
+    pads_ended: Arc<AtomicUsize>,
+    reports_taken: usize,
 }
 
 impl Workers {
@@ -144,6 +150,7 @@ impl Workers {
             }
             _ = to_coordinator.send(event);
         };
+        let mut pads_ended = Arc::default();
         let loaders = if let Some(server) = &settings.nats {
             let owner = rules.owner(operator);
             let tasks = nats::dispatch(server, slots, owner, rules, announce, while_fit.subscribe()).await?;
@@ -157,12 +164,13 @@ impl Workers {
                 ..Crew::default()
             }));
             let (finished, threads) = (tell.clone(), Arc::new(threads::Slots::start(slots)?));
+            pads_ended = threads.pads_ended();
             loaders::spawn(slots, store, rules, &tell, move |task| {
                 let finished = finished.clone();
                 threads.run(task, move |report| _ = finished.send(WorkerEvent::Finished(report)));
             })?
         };
-        Ok(Self { loaders, events, while_fit })
+        Ok(Self { loaders, events, while_fit, pads_ended, reports_taken: 0 })
     }
 
     /// One thread loads them all, so send up to [`JOBS_AT_ONCE`].
@@ -175,12 +183,21 @@ impl Workers {
         self.while_fit.send_replace(progress);
     }
 
+    /// The jobs that are known to have left their slots, and whose arithmetic or report is still under way.
+    pub fn past_their_slots(&self) -> usize {
+        self.pads_ended.load(Relaxed).saturating_sub(self.reports_taken)
+    }
+
     pub fn try_next_event(&mut self) -> Option<WorkerEvent> {
-        self.events.try_recv().ok()
+        self.events.try_recv().ok().inspect(|event| self.count(event))
     }
 
     pub async fn next_event(&mut self) -> Result<WorkerEvent> {
-        self.events.recv().await.context("the workers have stopped")
+        self.events.recv().await.inspect(|event| self.count(event)).context("the workers have stopped")
+    }
+
+    fn count(&mut self, event: &WorkerEvent) {
+        self.reports_taken += usize::from(matches!(event, WorkerEvent::Finished(_)));
     }
 }
 

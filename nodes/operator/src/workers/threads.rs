@@ -70,18 +70,21 @@ pub struct Slots {
     /// The arithmetic of waiting slots' jobs that no slot has been charged for yet.
     borrowed_ns: Arc<AtomicU64>,
     held: Arc<AtomicUsize>,
+    pads_ended: Arc<AtomicUsize>,
 }
 
 impl Slots {
     pub fn start(count: usize) -> io::Result<Self> {
         let (decoded, borrowed_ns) = (Decoded::if_it_pays(), Arc::default());
         let pool = |name, threads, take| spawn_pool(name, threads, &decoded, &borrowed_ns, take);
+        let pads_ended = Arc::<AtomicUsize>::default();
         Ok(Self {
             count,
             batchers: pool("batcher", count.div_ceil(SLOTS_PER_BATCHER), gather)?,
             soloists: pool("soloist", count, |it| Some(vec![it.recv().ok()?]))?,
             burners: OnceLock::new(),
-            timetable: Timetable::start(count, end_pad)?,
+            timetable: Timetable::start(count, end_pad(pads_ended.clone()))?,
+            pads_ended,
             borrowed_ns,
             held: Arc::default(),
         })
@@ -90,6 +93,11 @@ impl Slots {
     /// The jobs that have come and are not reported yet.
     pub fn held(&self) -> usize {
         self.held.load(Relaxed)
+    }
+
+    /// Counts the jobs that have left their slots.
+    pub fn pads_ended(&self) -> Arc<AtomicUsize> {
+        self.pads_ended.clone()
     }
 
     /// Jobs get their slots in the order in which they come. A slot is free once the pad is paid: to wait for the
@@ -111,7 +119,12 @@ impl Slots {
         };
         _ = pool.send(Request { task, running: running.clone() });
         match mode {
-            PadMode::Cpu => _ = self.burners.get_or_init(|| spawn_burners(self.count)).send((cost, running)),
+            PadMode::Cpu => {
+                _ = self
+                    .burners
+                    .get_or_init(|| spawn_burners(self.count, end_pad(self.pads_ended())))
+                    .send((cost, running))
+            }
             // The core that a waiting slot stands for would have had to do the arithmetic too.
             PadMode::Wait => {
                 self.timetable.book(Duration::from_nanos(self.borrowed_ns.swap(0, Relaxed)), cost, running);
@@ -120,14 +133,20 @@ impl Slots {
     }
 }
 
-fn end_pad(running: Shared, pad: Duration, at: Instant) {
-    let report = &mut running.lock().report;
-    (report.pad, report.ready_at) = (pad, report.ready_at.max(Some(at)));
+fn end_pad(pads_ended: Arc<AtomicUsize>) -> impl Fn(Shared, Duration, Instant) + Clone + Send {
+    move |running, pad, at| {
+        pads_ended.fetch_add(1, Relaxed);
+        let report = &mut running.lock().report;
+        (report.pad, report.ready_at) = (pad, report.ready_at.max(Some(at)));
+    }
 }
 
-fn spawn_burners(count: usize) -> Sender<(Duration, Shared)> {
+fn spawn_burners(
+    count: usize,
+    end_pad: impl Fn(Shared, Duration, Instant) + Clone + Send + 'static,
+) -> Sender<(Duration, Shared)> {
     let (sender, pads) = crossbeam_channel::unbounded::<(Duration, Shared)>();
-    for pads in std::iter::repeat_n(pads, count) {
+    for (pads, end_pad) in std::iter::repeat_n((pads, end_pad), count) {
         let burn = move || {
             give_way(NICENESS);
             pads.into_iter().for_each(|(cost, running)| end_pad(running, pad::burn(cost), Instant::now()));

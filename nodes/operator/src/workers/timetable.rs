@@ -53,7 +53,7 @@ impl<Job> Bookings<Job> {
 
 impl<Job: Send + 'static> Timetable<Job> {
     /// `on_end` is told how long each pad took, and when it ended.
-    pub fn start(slots: usize, on_end: fn(Job, Duration, Instant)) -> io::Result<Self> {
+    pub fn start(slots: usize, on_end: impl Fn(Job, Duration, Instant) + Send + 'static) -> io::Result<Self> {
         let shared = Arc::new((Mutex::new(Bookings::new(slots, Instant::now())), Condvar::new()));
         let timetable = Self(shared.clone());
         std::thread::Builder::new().name("timetable".into()).spawn(move || {

@@ -16,6 +16,10 @@ use crate::{
 /// of a table's footer.
 const LEAST_DEPTH_OF_TOTAL: u32 = 16;
 
+/// A verdict stands ahead of its place by this much work for each slot. Otherwise a long line runs out of rows, and
+/// then hands out all its verdicts at once, whose arithmetic takes seconds while the slots stand idle.
+const VERDICT_LEAD_US: u64 = 2_000_000;
+
 /// Where an operation comes from, and whether it is paid for.
 #[derive(Clone, Copy)]
 pub struct Origin {
@@ -165,7 +169,8 @@ impl<A: Archive> Engine<A> {
         if let Some(node) = self.graph.raise(id, Priority::Covered) {
             self.next_position += node.steps.len() as u64;
             (node.sponsor, node.covered_in, node.position) = (origin.sponsor, self.head, self.next_position);
-            (node.due_us, node.paid_us) = (self.queue.now_us(), self.queue.now_us());
+            let lead_us = if node.is_verdict() { VERDICT_LEAD_US * self.capacity.slots } else { 0 };
+            (node.due_us, node.paid_us) = (self.queue.now_us().saturating_sub(lead_us), self.queue.now_us());
             self.inherit_urgency(id);
             self.queue.offer(&self.graph, id);
         }

@@ -6,6 +6,7 @@ use veilpay_protocol::{Address, Handle, Operation, ProgramId, Tier};
 use veilpay_scheduler::Policy;
 use veilpay_scheduler::plain::{self, TableCall};
 
+use crate::order::play_second;
 use crate::rig::Rig;
 
 const NET: u8 = 2;
@@ -73,6 +74,32 @@ fn a_row_that_is_asked_for_goes_before_the_rest_of_its_table_and_before_earlier_
     rig.commit();
     let took_s = rig.work_until(|rig| rig.has(asked));
     assert!(took_s < 0.1, "{took_s} s");
+}
+
+#[test]
+fn in_a_backlog_a_verdict_comes_before_the_rows_ahead_of_it_run_out() {
+    let mut rig = Rig::new(8);
+    let zero = rig.fresh(1);
+    let (mut total, mut last_rows) = (zero, Vec::new());
+    // Each block brings 19 s of work, and the slots do 8.
+    for _ in 0..20 {
+        let table = pay(200, zero, total);
+        total = at(&table, FOOTER, TOTAL);
+        last_rows.push(at(&table, 199, NET));
+        rig.run_table(table);
+        play_second(&mut rig, 8);
+    }
+    let mut verdicts = 0;
+    while let Some(job) = rig.next_job() {
+        if matches!(job.steps[0].operation, Operation::Verdict(_)) {
+            let table = last_rows.iter().position(|it| it.table() == job.steps[0].result.table()).unwrap();
+            assert!(!rig.has(last_rows[table - 1]), "the rows before table {table} had run out");
+            assert!(rig.has(last_rows[table - 4]), "the verdict of table {table} came far too early");
+            verdicts += 1;
+        }
+        rig.finish(job);
+    }
+    assert!(verdicts > 5);
 }
 
 #[test]
