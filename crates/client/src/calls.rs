@@ -55,13 +55,13 @@ pub(crate) struct Updates {
 }
 
 enum Source {
-    Alone(Reply),
+    Alone(Box<Reply>),
     Shared(mpsc::Receiver<Result<DecryptLine, Problem>>),
 }
 
 impl Updates {
     pub fn open(route: Route, query: &Query, terms: Terms) -> Self {
-        let alone = |ask, terms: Terms| Source::Alone(terms.call(&route, ask));
+        let alone = |ask, terms: Terms| Source::Alone(Box::new(terms.call(&route, ask)));
         let (source, open) = match &query.way {
             Way::Ledger(signed) => (alone(Ask::Ledger(SignedRequest::clone(signed)), terms), None),
             Way::Direct(session) => {

@@ -2,19 +2,23 @@
 //!
 //! A connection starts its calls one at a time, and all of them share its window. So a client with very many calls
 //! would queue them where neither it nor the gateway can tell a payslip from the rest, and needs more connections.
+//!
+//! A busy gateway stops reading those whose calls [can wait](Patience). So each kind of call has its own.
 
 use std::ops::Deref;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use veilpay_transport::http;
+use veilpay_transport::http::{self, Patience};
 
-/// Each takes 1,024 calls. Further ones wait inside the HTTP library.
+/// Of each kind. Each takes 1,024 calls. Further ones wait inside the HTTP library.
 const MAX_CONNECTIONS: usize = 256;
-/// Calls that can wait fill a connection this far before they use another, so that their replies share packets.
-const PACKED_CALLS: usize = 128;
+/// So many calls of any kind share the first connection, which is all that a person needs.
+const FIRST_CALLS: usize = 2;
+/// Calls that can wait have so many times as much company on a connection, so that their replies share packets.
+const PACKING: usize = 64;
 
-/// There are about as many connections as each has calls: one for a person, and 100 for 10,000 calls.
+/// There are about as many connections as each has urgent calls: one for a person, and 100 for 10,000 calls.
 #[derive(Default)]
 pub(crate) struct Connections {
     connector: http::Connector,
@@ -24,6 +28,7 @@ pub(crate) struct Connections {
 struct Open {
     http: Arc<http::Connection>,
     calls: usize,
+    patience: Patience,
 }
 
 /// One call's hold on a connection. The last one closes it, since an idle socket takes up one of a gateway's places.
@@ -35,21 +40,27 @@ pub(crate) struct Connection {
 
 impl Connections {
     pub fn least_busy(self: &Arc<Self>) -> Connection {
-        self.first_with_fewer_than(0)
+        self.for_call(Patience::None)
     }
 
-    pub fn for_call_that_can_wait(self: &Arc<Self>) -> Connection {
-        self.first_with_fewer_than(PACKED_CALLS)
-    }
-
-    /// If there is none, the least busy.
-    fn first_with_fewer_than(self: &Arc<Self>, calls: usize) -> Connection {
+    pub fn for_call(self: &Arc<Self>, patience: Patience) -> Connection {
         let mut all = self.open.lock();
-        let count = all.len();
-        let open = match all.iter_mut().min_by_key(|open| if open.calls < calls { 0 } else { open.calls }) {
-            Some(open) if open.calls < calls || open.calls <= count || count == MAX_CONNECTIONS => open,
-            _ => all.push_mut(Open { http: Arc::new(self.connector.connection()), calls: 0 }),
-        };
+        let urgent_calls: usize =
+            all.iter().filter(|it| it.patience == Patience::None).map(|it| it.calls).sum();
+        let patience = if urgent_calls < FIRST_CALLS { Patience::None } else { patience };
+        let (packing, count) = (
+            if patience == Patience::None { 1 } else { PACKING },
+            all.iter().filter(|it| it.patience == patience).count(),
+        );
+        let open =
+            match all.iter_mut().filter(|it| it.patience == patience).min_by_key(|it| it.calls / packing) {
+                Some(open) if open.calls <= packing * count || count == MAX_CONNECTIONS => open,
+                _ => all.push_mut(Open {
+                    http: Arc::new(self.connector.connection(patience)),
+                    calls: 0,
+                    patience,
+                }),
+            };
         open.calls += 1;
         Connection { http: open.http.clone(), all: self.clone(), is_kept: false }
     }

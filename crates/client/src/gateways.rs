@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use alloy_primitives::bytes::Bytes;
-use futures::future::{BoxFuture, FutureExt};
 use parking_lot::Mutex;
 use reqwest::header::{ACCEPT, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
 use reqwest::{Client, RequestBuilder, Response};
@@ -17,8 +16,7 @@ use veilpay_protocol::gateway::{
     CLAIMS_PATH, ClaimCall, ClaimReply, DECRYPT_PATH, DecryptCall, DecryptLine, Problem, ProblemKind,
 };
 use veilpay_protocol::{GatewayInfo, wire};
-use veilpay_transport::http;
-use veilpay_transport::window::Window;
+use veilpay_transport::http::{self, Patience};
 
 use crate::connections::{Connection, Connections};
 
@@ -62,9 +60,6 @@ pub(crate) struct Gateways {
 struct Gateway {
     url: Arc<str>,
     connections: Arc<Connections>,
-    /// A gateway pays for each call that it receives, even one that is given up. So this client's calls that can wait do
-    /// that here, while it has many that it has not taken on.
-    window: Window,
     blame: Mutex<Option<(Blame, Instant)>>,
 }
 
@@ -79,9 +74,7 @@ impl Gateways {
     }
 
     fn untried(gateways: impl Iterator<Item = (Arc<str>, Arc<Connections>)>) -> Self {
-        let gateway = |(url, connections)| {
-            Arc::new(Gateway { url, connections, window: Window::default(), blame: Mutex::default() })
-        };
+        let gateway = |(url, connections)| Arc::new(Gateway { url, connections, blame: Mutex::default() });
         Self {
             gateways: gateways.map(gateway).collect(),
             picks: AtomicUsize::new(rand::random::<u16>().into()),
@@ -191,45 +184,40 @@ pub(crate) struct Route(Arc<Gateway>);
 impl Route {
     /// It has no time-out. A connection that dies in silence is found by its pings.
     pub fn decrypt(&self, call: &DecryptCall, can_wait: bool) -> Reply {
-        let (gateway, is_copy, call) = (self.0.clone(), call.hedge > 0, Bytes::from(wire::encode(call)));
-        let begin = async move {
-            let Gateway { connections, url, window, .. } = &*gateway;
-            let (_place, connection) = match can_wait {
-                true => (Some(window.enter(is_copy).await), connections.for_call_that_can_wait()),
-                false => (None, connections.least_busy()),
-            };
-            let url = format!("{url}{DECRYPT_PATH}");
-            let binary = || HeaderValue::from_static(BINARY);
-            let post = |client: &Client| {
-                client.post(&url).header(CONTENT_TYPE, binary()).header(ACCEPT, binary()).body(call.clone())
-            };
-            Ok((Box::pin(send(&connection, post)).await?, connection))
-        };
-        Reply { begin: Some(begin.boxed()), begun: None, frames: FrameReader::default() }
+        let connection = self.0.connections.for_call(match call.hedge {
+            _ if !can_wait => Patience::None,
+            0 => Patience::First,
+            _ => Patience::Copy,
+        });
+        let request = Some((format!("{}{DECRYPT_PATH}", self.0.url), wire::encode(call).into()));
+        Reply { request, response: None, frames: FrameReader::default(), connection }
     }
 }
 
 /// The lines of a reply to a [`DecryptCall`]. Dropping it hangs up.
 pub(crate) struct Reply {
     /// Until it is sent.
-    begin: Option<BoxFuture<'static, Result<Begun, Problem>>>,
-    begun: Option<Box<Begun>>,
+    request: Option<(String, Bytes)>,
+    response: Option<Response>,
     frames: FrameReader,
+    connection: Connection,
 }
-
-type Begun = (Response, Connection);
 
 impl Reply {
     /// `None` at the reply's end.
     pub async fn next(&mut self) -> Result<Option<DecryptLine>, Problem> {
-        if let Some(begin) = self.begin.take() {
-            self.begun = Some(Box::new(begin.await?));
+        if let Some((url, call)) = self.request.take() {
+            let binary = || HeaderValue::from_static(BINARY);
+            let post = |client: &Client| {
+                client.post(&url).header(CONTENT_TYPE, binary()).header(ACCEPT, binary()).body(call.clone())
+            };
+            self.response = Some(Box::pin(send(&self.connection, post)).await?);
         }
-        let Some((response, connection)) = self.begun.as_deref_mut() else { return Ok(None) };
+        let Some(response) = &mut self.response else { return Ok(None) };
         loop {
             if let Some(line) = self.frames.next_line().map_err(unavailable)? {
                 if matches!(&line, DecryptLine::Update(update) if !update.answers.is_empty()) {
-                    connection.keep();
+                    self.connection.keep();
                 }
                 return Ok(Some(line));
             }

@@ -7,8 +7,7 @@
 //!
 //! An address may be a whole office, so its connections wait in separate [`Line`]s, by what they have done so far.
 //!
-//! Every connection is always read, since nobody can tell what waits in one. But a TLS handshake costs more than
-//! answering a call, so those are slowed while the routes have a backlog.
+//! While the routes have a backlog, TLS handshakes are slowed, and connections that can wait [are stopped](ReadTurns).
 
 use std::{
     future::poll_fn,
@@ -24,7 +23,7 @@ use axum::{
     http::StatusCode,
     response::{IntoResponse, Response},
 };
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt, future::OptionFuture, stream};
 use hyper::rt::Executor;
 use parking_lot::Mutex;
 use tokio::{
@@ -34,10 +33,16 @@ use tokio::{
     time::sleep,
 };
 
-use crate::{KeyedSemaphore, Meter, caller_at};
+use crate::{
+    KeyedSemaphore, Meter, caller_at,
+    http::Patience,
+    read_turns::{ReadTurns, Stopped},
+};
 
 /// A person's connection makes no more calls than these, and one for each second since it was opened.
 const FIRST_CALLS: u64 = 16;
+/// Of a connection that can wait, at one time. That is about a hundred calls.
+const READS_PER_TURN: u32 = 4;
 /// How often, and how many times, a handshake that is next in line looks whether the backlog has gone.
 const HANDSHAKE_POLL: Duration = Duration::from_millis(1);
 const HANDSHAKE_POLLS: usize = 10;
@@ -55,7 +60,7 @@ pub struct AddressTurns {
     lines: KeyedSemaphore<(IpAddr, Line)>,
     /// For all addresses together.
     handshakes: Semaphore,
-    has_backlog: Box<dyn Fn() -> bool + Send + Sync>,
+    pub reads: Arc<ReadTurns>,
 }
 
 /// Starts the tasks of one connection's calls, each with a part in the turn in which it was read.
@@ -66,17 +71,19 @@ pub struct Spawner(Arc<Mutex<Calls>>);
 struct Calls {
     turn: Weak<OwnedSemaphorePermit>,
     started: u64,
+    /// The least that any of them has had.
+    patience: Option<Patience>,
 }
 
 #[derive(Default)]
 struct Woken(Notify);
 
 impl AddressTurns {
-    pub fn new(turns: usize, has_backlog: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+    pub fn new(turns: usize, has_backlog: impl Fn(Patience) -> bool + Send + Sync + 'static) -> Self {
         Self {
             lines: KeyedSemaphore::new(turns),
             handshakes: Semaphore::new(turns),
-            has_backlog: Box::new(has_backlog),
+            reads: ReadTurns::new(has_backlog),
         }
     }
 
@@ -93,7 +100,7 @@ impl AddressTurns {
             self.lines.acquire((caller_at(address), Line::Handshakes)).await,
             self.handshakes.acquire().await,
         );
-        for _ in (0..HANDSHAKE_POLLS).take_while(|_| (self.has_backlog)()) {
+        for _ in (0..HANDSHAKE_POLLS).take_while(|_| (self.reads.has_backlog)(Patience::None)) {
             sleep(HANDSHAKE_POLL).await;
         }
         stream.ready(Interest::READABLE).await.ok().filter(|ready| !ready.is_read_closed())?;
@@ -117,28 +124,50 @@ impl AddressTurns {
         let (opened, mut queues) = (Instant::now(), [const { None }; 3]);
         let (mut connection, woken) = (pin!(connection), Arc::new(Woken::default()));
         let waker = Waker::from(woken.clone());
+        let (mut stopped, mut read_turn) = (None::<Stopped>, None);
         loop {
-            let line = match spawner.started() {
+            let is_heavy = spawner.started() > FIRST_CALLS + opened.elapsed().as_secs();
+            let line = match is_heavy {
                 _ if meter.has_priority() => Line::Urgent,
-                calls if calls <= FIRST_CALLS + opened.elapsed().as_secs() => Line::Light,
-                _ => Line::Heavy,
+                false => Line::Light,
+                true => Line::Heavy,
             };
             let queue =
                 queues[line as usize].get_or_insert_with(|| self.lines.of((caller_at(address), line)));
             let turn = Arc::new(queue.clone().acquire_owned().await.expect("it is never closed"));
             spawner.0.lock().turn = Arc::downgrade(&turn);
+            let patience = spawner.0.lock().patience.filter(|&it| it != Patience::None);
+            let may_read =
+                |it| read_turn.is_some() || stopped.is_none() && !(is_heavy && (self.reads.has_backlog)(it));
+            meter.limit_reads(patience.map(|it| if may_read(it) { READS_PER_TURN } else { 0 }));
             if let Poll::Ready(outcome) = connection.as_mut().poll(&mut Context::from_waker(&waker)) {
                 return outcome;
             }
+            let reads_left = meter.limit_reads(None);
+            stopped = patience.filter(|_| reads_left == Some(0)).map(|patience| {
+                stopped.take().unwrap_or_else(|| self.reads.stop(caller_at(address), patience))
+            });
             // Otherwise the address's connections could hand the turn to each other while the runtime hears of no other.
             tokio::task::yield_now().await;
-            drop(turn);
-            woken.0.notified().await;
+            drop((turn, read_turn.take()));
+            tokio::select! {
+                biased;
+                Some(given) = OptionFuture::from(stopped.as_mut().map(|it| &mut it.turn)) => {
+                    (stopped, read_turn) = (None, given.ok());
+                }
+                () = woken.0.notified() => {}
+            }
         }
     }
 }
 
 impl Spawner {
+    /// Tells it of each call.
+    pub fn on_call(&self, patience: Patience) {
+        let least = &mut self.0.lock().patience;
+        *least = Some(least.map_or(patience, |before| before.min(patience)));
+    }
+
     fn started(&self) -> u64 {
         self.0.lock().started
     }

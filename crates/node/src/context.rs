@@ -286,7 +286,7 @@ impl Context {
     pub async fn serve_public(
         &self,
         router: Router,
-        has_backlog: impl Fn() -> bool + Send + Sync + 'static,
+        has_backlog: impl Fn(crate::http::Patience) -> bool + Send + Sync + 'static,
     ) -> Result<()> {
         let mut limits = self.config().limits;
         limits.buffered_bytes.get_or_insert(PUBLIC_BUFFERED_BYTES);

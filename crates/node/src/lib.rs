@@ -22,6 +22,7 @@ mod meter;
 pub mod network_file;
 mod peer;
 pub mod process;
+mod read_turns;
 mod refusal;
 mod room;
 mod route;

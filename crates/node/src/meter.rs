@@ -59,6 +59,8 @@ struct State {
     longest: LongestFrame,
     /// The caller has not taken all that was last written.
     is_backed_up: bool,
+    /// While they are limited.
+    reads_left: Option<u32>,
 }
 
 /// Whose calls a connection has carried.
@@ -162,6 +164,7 @@ impl Meter {
             frames: Http2Frames { skip_bytes: HTTP2_PREFACE.len(), ..Http2Frames::default() },
             longest: LongestFrame::default(),
             is_backed_up: false,
+            reads_left: None,
         })))
     }
 
@@ -196,6 +199,12 @@ impl Meter {
     /// Has the caller make its further calls on a new connection.
     pub(crate) fn wear_out(&self) {
         self.0.lock().worn_out.cancel();
+    }
+
+    /// After so many reads the connection seems to have nothing more, and is not woken when it has. Returns how
+    /// many were left of the last limit.
+    pub(crate) fn limit_reads(&self, reads: Option<u32>) -> Option<u32> {
+        std::mem::replace(&mut self.0.lock().reads_left, reads)
     }
 
     /// Whether a handler holds a [`Priority`](crate::Priority) for this connection.
@@ -322,6 +331,10 @@ impl<Io: AsyncRead + Unpin> AsyncRead for Metered<Io> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        if let Some(left) = &mut self.meter.0.lock().reads_left {
+            let Some(fewer) = left.checked_sub(1) else { return Poll::Pending };
+            *left = fewer;
+        }
         let before = buffer.filled().len();
         // Even with nothing new, what was read before an upgrade may cost more after it.
         let outcome = self.open(context)?.poll_read(context, buffer)?;

@@ -14,7 +14,7 @@ use axum::{
     extract::{ConnectInfo, DefaultBodyLimit},
     http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header::AUTHORIZATION},
 };
-use futures::FutureExt;
+use futures::{FutureExt, future::OptionFuture};
 use hyper::{Request, Version, body::Incoming, service::service_fn};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
@@ -35,8 +35,10 @@ use crate::{
     activity::Activity,
     address_turns::{AddressTurns, Spawner},
     cleartext, exchange,
+    http::Patience,
     meter::{HTTP1_BUFFER_BYTES, Metered},
     process::files_for_callers,
+    read_turns::patience_of,
     room::{Hold, Room},
     tls,
 };
@@ -109,8 +111,8 @@ impl Server {
 
     /// Makes addresses take turns at being read, for a server whose routes do their work on the runtime's threads.
     /// Each address may have as many turns at once as there are threads. A caller that has used up a connection's
-    /// streams is told to open another. While it `has_backlog`, TLS handshakes are slowed.
-    pub fn with_address_turns(self, has_backlog: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+    /// streams is told to open another. While it `has_backlog`, the server reads as little as it may.
+    pub fn with_address_turns(self, has_backlog: impl Fn(Patience) -> bool + Send + Sync + 'static) -> Self {
         Self {
             turns: Some(AddressTurns::new(Handle::current().metrics().num_workers(), has_backlog)),
             ..self
@@ -164,7 +166,11 @@ impl Server {
                 }
             }
         };
-        shutdown.run_until_cancelled(accept).await;
+        let reading = OptionFuture::from(service.turns.as_ref().map(|turns| turns.reads.run()));
+        tokio::select! {
+            _ = shutdown.run_until_cancelled(accept) => {}
+            Some(never) = reading => match never {},
+        }
         drop(self.listener);
         connections.close();
         connections.wait().await;
@@ -265,6 +271,7 @@ impl Service {
             if self.turns.is_some() && activity.open_requests() + 1 >= self.max_streams as usize {
                 meter.wear_out();
             }
+            spawner.on_call(patience_of(&request));
             let is_detached = self.turns.is_some() && request.version() < Version::HTTP_2;
             let call = exchange::answer(router, request.map(Body::new), &meter, activity.begin(), self.idle);
             let call = if is_detached { spawner.detach(call).left_future() } else { call.right_future() };

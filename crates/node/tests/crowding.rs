@@ -8,7 +8,7 @@ use std::{
     net::SocketAddr,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -35,7 +35,9 @@ use tokio::{
     sync::mpsc,
     time::{sleep, timeout},
 };
-use veilpay_node::{Account, CancellationToken, Limits, Meter, RouterExt, Server, TimeShare, http};
+use veilpay_node::{
+    Account, CancellationToken, Limits, Meter, RouterExt, Server, TimeShare, http, http::Patience,
+};
 use veilpay_protocol::{
     Seat,
     wire::{self, Call},
@@ -325,7 +327,7 @@ async fn calls_ahead_of_another(opening: &[u8], calls: &[u8], hosts: [u8; 2], fi
         .route("/urgent", get(urgent))
         .route("/", get(async move || _ = counted.fetch_add(1, Ordering::Relaxed)))
         .route("/ahead", get(async move || seen.load(Ordering::Relaxed).to_string()));
-    let server = Server::bind(([127, 0, 0, 1], 0).into()).await.unwrap().with_address_turns(|| false);
+    let server = Server::bind(([127, 0, 0, 1], 0).into()).await.unwrap().with_address_turns(|_| false);
     let address = server.address();
     tokio::spawn(server.run(router, CancellationToken::new()));
     let mut hogs = Vec::new();
@@ -449,14 +451,35 @@ async fn a_callers_queue_stands_in_nobody_elses_way() {
 }
 
 #[tokio::test]
-async fn during_a_backlog_even_a_heavy_connection_is_read_since_its_next_call_may_be_a_payslip() {
-    let server = Server::bind(([127, 0, 0, 1], 0).into()).await.unwrap().with_address_turns(|| true);
-    let (url, proxy) = (format!("http://{}/", server.address()), http::multiplexed_client());
+async fn during_a_backlog_only_a_heavy_connection_whose_calls_can_all_wait_is_left_unread() {
+    static HAS_BACKLOG: AtomicBool = AtomicBool::new(false);
+    let server = Server::bind(([127, 0, 0, 1], 0).into()).await.unwrap();
+    let server = server.with_address_turns(|_| HAS_BACKLOG.load(Ordering::SeqCst));
+    let url = format!("http://{}/", server.address());
     tokio::spawn(server.run(Router::new().route("/", get(async || "ok")), CancellationToken::new()));
-    let calls = async {
-        for _ in 0..500 {
-            proxy.get(&url).send().await.unwrap();
+    let client =
+        |patience: Patience| patience.declare(http::builder().http2_prior_knowledge()).build().unwrap();
+    let [heavy, light, mixed, proxy] = [Patience::First; 4].map(client);
+    let (urgent, http1) = (client(Patience::None), Patience::First.declare(http::builder()).build().unwrap());
+    mixed.get(&url).header("veilpay-can-wait", "no").send().await.unwrap();
+    proxy.get(&url).header("via", "2 proxy").send().await.unwrap();
+    let call = async |client: &Client| client.get(&url).send().await.unwrap().bytes().await.unwrap();
+    for _ in 0..500 {
+        join_all([&heavy, &mixed, &proxy, &urgent, &http1].map(call)).await;
+    }
+
+    HAS_BACKLOG.store(true, Ordering::SeqCst);
+    let others = async {
+        for _ in 0..10 {
+            join_all([&light, &mixed, &proxy, &urgent, &http1].map(call)).await;
         }
     };
-    timeout(PATIENCE, calls).await.expect("the server has stopped reading");
+    let mut unread = Box::pin(call(&heavy));
+    tokio::select! {
+        biased;
+        _ = &mut unread => panic!("it was read"),
+        served = timeout(PATIENCE, others) => served.expect("a payslip could be left unread"),
+    }
+    HAS_BACKLOG.store(false, Ordering::SeqCst);
+    timeout(PATIENCE, unread).await.expect("it is never read again");
 }

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
+use reqwest::header::{HeaderMap, HeaderValue};
 use reqwest::{Client, ClientBuilder, RequestBuilder, Response, redirect};
 use tokio::time::timeout_at;
 
@@ -16,6 +17,46 @@ const SPOKEN_FOR: Duration = Duration::from_secs(60);
 
 /// What one connection carries over the worst link that should work: a long one that loses a hundredth of its packets.
 const SLOWEST_BYTES_PER_S: u64 = 32 << 10;
+
+const PATIENCE_HEADER: &str = "veilpay-can-wait";
+const PING_TIMEOUT: Duration = Duration::from_secs(15);
+/// The ping of a connection that its server has stopped reading waits behind its calls.
+const PATIENT_PING_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// What a caller says of all its calls on one connection. A busy server stops reading those that can wait.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Patience {
+    /// Any of them may be urgent.
+    #[default]
+    None,
+    /// They can wait.
+    First,
+    /// They can wait, and other servers have been asked for the same.
+    Copy,
+}
+
+impl Patience {
+    /// What a call says.
+    pub fn named_in(headers: &HeaderMap) -> Self {
+        match headers.get(PATIENCE_HEADER).map(HeaderValue::as_bytes) {
+            Some(b"first") => Self::First,
+            Some(b"copy") => Self::Copy,
+            _ => Self::None,
+        }
+    }
+
+    /// Has every call of this client say it.
+    pub fn declare(self, client: ClientBuilder) -> ClientBuilder {
+        let name = match self {
+            Self::None => return client,
+            Self::First => "first",
+            Self::Copy => "copy",
+        };
+        let mut headers = HeaderMap::new();
+        headers.insert(PATIENCE_HEADER, HeaderValue::from_static(name));
+        client.default_headers(headers).http2_keep_alive_timeout(PATIENT_PING_TIMEOUT)
+    }
+}
 
 /// Why a call brought no whole reply.
 #[derive(Debug, thiserror::Error)]
@@ -66,14 +107,17 @@ pub fn client() -> Client {
 /// A client that carries all its requests to a server on one HTTP/2 connection, as suits calls that wait.
 /// Pings find a connection that has silently died, which would otherwise swallow every later request.
 pub fn multiplexed_client() -> Client {
-    builder_offering(tls::application_protocols())
+    multiplexed_with(Patience::None)
+}
+
+fn multiplexed_with(patience: Patience) -> Client {
+    let builder = builder_offering(tls::application_protocols())
         .http2_prior_knowledge()
         .http2_initial_stream_window_size(4 << 20)
         .http2_initial_connection_window_size(16 << 20)
         .http2_keep_alive_interval(Duration::from_secs(5))
-        .http2_keep_alive_timeout(Duration::from_secs(15))
-        .build()
-        .expect("the client's settings are constant")
+        .http2_keep_alive_timeout(PING_TIMEOUT);
+    patience.declare(builder).build().expect("the client's settings are constant")
 }
 
 /// A [`multiplexed_client`] for one server, which falls back on HTTP/1.1 if a proxy there speaks nothing else.
@@ -118,14 +162,14 @@ impl Spoken {
 
 impl Connector {
     /// It connects with its first call, and closes when it is dropped.
-    pub fn connection(&self) -> Connection {
-        Connection { http2: multiplexed_client(), http1: OnceLock::new(), spoken: self.0.clone() }
+    pub fn connection(&self, patience: Patience) -> Connection {
+        Connection { http2: multiplexed_with(patience), http1: OnceLock::new(), spoken: self.0.clone() }
     }
 }
 
 impl Default for Connection {
     fn default() -> Self {
-        Connector::default().connection()
+        Connector::default().connection(Patience::None)
     }
 }
 

@@ -6,4 +6,3 @@ pub mod endpoints;
 pub mod http;
 pub mod tls;
 pub mod websocket;
-pub mod window;

@@ -24,7 +24,7 @@ use std::sync::Arc;
 use anyhow::Context as _;
 use tokio::runtime::Handle;
 use veilpay_chain::{Rpc, wait_until_verified};
-use veilpay_node::{BadConfig, Context};
+use veilpay_node::{BadConfig, Context, http::Patience};
 
 use gateway::Gateway;
 use paced::PacedRuntime;
@@ -37,8 +37,9 @@ const BACKLOG: usize = 128;
 /// A turn lasts one round of the runtime's queue, however many calls are received in that. With one for each thread, a
 /// crowd left serving almost no time. These put about 3 ms of work ahead of a payslip.
 const TURNS_PER_THREAD: usize = 32;
-/// For each thread, this is about a tenth of a second of work. With more at the gate, TLS handshakes are slowed.
-const HANDSHAKE_BACKLOG: usize = 1_024;
+/// For each thread, this is less work than a reader waits before it calls another gateway. With more at the gate, the
+/// server reads as little as it may.
+const READING_BACKLOG: usize = 512;
 
 /// Runs a gateway until shutdown.
 pub async fn run(ctx: Context) -> anyhow::Result<()> {
@@ -64,7 +65,8 @@ pub async fn run(ctx: Context) -> anyhow::Result<()> {
         }
     });
     let gated = gateway.clone();
-    let has_backlog = move || gated.gate.due() > HANDSHAKE_BACKLOG * threads;
+    let has_backlog =
+        move |patience| gated.gate.waiting_as(patience == Patience::Copy) > READING_BACKLOG * threads;
     tokio::select! {
         served = callers.spawn(async move { ctx.serve_public(api::router(gateway), has_backlog).await }) => served?,
         failed = work => failed?,

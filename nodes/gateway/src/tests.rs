@@ -310,7 +310,7 @@ async fn a_payslip_gets_a_stream_on_a_connection_that_other_reads_have_filled() 
     let server = Server::bind(([127, 0, 0, 1], 0).into())
         .await
         .unwrap()
-        .with_address_turns(|| false)
+        .with_address_turns(|_| false)
         .with_max_streams(STREAMS as u32);
     let url = format!("http://{}{DECRYPT_PATH}", server.address());
     tokio::spawn(server.run(api::router(gateway.clone()), CancellationToken::new()));

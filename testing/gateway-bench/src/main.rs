@@ -15,6 +15,7 @@ use anyhow::{Context, Result};
 use clap::Parser;
 use serde::Serialize;
 use serde_json::json;
+use tokio::{runtime::Runtime, task::block_in_place};
 use veilpay_node::{CancellationToken, process, usage::Usage};
 
 #[global_allocator]
@@ -75,16 +76,22 @@ async fn main() -> Result<()> {
     let (args, interrupted) = (Args::parse(), CancellationToken::new());
     process::raise_open_file_limit();
     process::cancel_on_signal(interrupted.clone())?;
-    interrupted.run_until_cancelled(measure(&args)).await.context("interrupted")?
+    interrupted.run_until_cancelled(measure(&args, &interrupted)).await.context("interrupted")?
 }
 
-async fn measure(args: &Args) -> Result<()> {
+async fn measure(args: &Args, interrupted: &CancellationToken) -> Result<()> {
     let site = site::Site::start(args).await?;
     eprintln!("the gateway is process {}", site.gateway.pid());
     site.chain.pay(args).await;
     let usage = || Usage::of(site.gateway.pid()).context("the gateway has ended");
     let (before, own_before) = (usage()?, Usage::own());
-    let reads = readers::play(args, &site).await?;
+    // A crowd of readers must not slow the stand-ins, or those would be the limit.
+    let reads = block_in_place(|| {
+        let threads = Runtime::new()?;
+        threads
+            .block_on(interrupted.run_until_cancelled(readers::play(args, &site)))
+            .context("interrupted")?
+    })?;
     let report = json!({
         "load": args,
         "reads": reads,

@@ -23,7 +23,7 @@ use tokio::{
     task::JoinSet,
     time::{Instant, sleep, sleep_until, timeout_at},
 };
-use veilpay_node::{http, tls};
+use veilpay_node::{http, http::Patience, tls};
 use veilpay_protocol::{
     B256, Handle, Network, Read,
     frames::{Encoding, FrameReader},
@@ -31,7 +31,6 @@ use veilpay_protocol::{
     permit::{Permit, Ticket},
     wire,
 };
-use veilpay_transport::window::{Place, Window};
 
 use crate::{
     Args,
@@ -44,7 +43,7 @@ use crate::{
 /// As `national` has load machines.
 const ADDRESSES: u32 = 12;
 const PAYMENTS_CONNECTIONS: usize = 12;
-const FLOODS_CONNECTIONS: usize = 64;
+const FLOODS_CONNECTIONS: usize = 16;
 const PACKED_CALLS: usize = 128;
 /// One payslip's reader in so many comes at finality, on a connection of its own.
 const COLD_ONE_IN: u32 = 50;
@@ -74,24 +73,28 @@ impl Kind {
 /// The connections that one address's readers share, as they do in the Rust client.
 struct Machine {
     for_payments: Vec<Arc<Client>>,
-    for_flood: Vec<Arc<Client>>,
-    window: Window,
+    /// For the flood's first calls, and for its copies.
+    for_flood: [Vec<Arc<Client>>; 2],
 }
 
 impl Machine {
     fn new(address: u32) -> Result<Self> {
-        let some = |count| (0..count).map(|_| connection(address).map(Arc::new)).collect::<Result<_>>();
-        let window = Window::default();
-        Ok(Self { for_payments: some(PAYMENTS_CONNECTIONS)?, for_flood: some(FLOODS_CONNECTIONS)?, window })
+        let some = |count, patience| {
+            (0..count).map(|_| connection(address, patience).map(Arc::new)).collect::<Result<_>>()
+        };
+        let for_flood =
+            [some(FLOODS_CONNECTIONS, Patience::First)?, some(FLOODS_CONNECTIONS, Patience::Copy)?];
+        Ok(Self { for_payments: some(PAYMENTS_CONNECTIONS, Patience::None)?, for_flood })
     }
 
-    async fn connection_for(&self, kind: Kind, hedge: u8) -> (Arc<Client>, Option<Place>) {
-        let (clients, packed, place) = match kind.is_of_the_flood() {
-            true => (&self.for_flood, PACKED_CALLS, Some(self.window.enter(hedge > 0).await)),
-            false => (&self.for_payments, 0, None),
+    fn connection_for(&self, kind: Kind, hedge: u8) -> Arc<Client> {
+        let client = match kind.is_of_the_flood() {
+            true => self.for_flood[usize::from(hedge > 0)]
+                .iter()
+                .min_by_key(|it| Arc::strong_count(it) / PACKED_CALLS),
+            false => self.for_payments.iter().min_by_key(|it| Arc::strong_count(it)),
         };
-        let client = clients.iter().min_by_key(|it| Arc::strong_count(it).max(packed));
-        (client.expect("a machine has connections").clone(), place)
+        client.expect("a machine has connections").clone()
     }
 }
 
@@ -151,12 +154,12 @@ fn summary(mut waits: Vec<(Duration, bool)>) -> Value {
     json!({ "count": waits.len(), "unanswered": unanswered, "p50": p50, "p99": p99, "max": max })
 }
 
-fn connection(index: u32) -> Result<Client> {
+fn connection(index: u32, patience: Patience) -> Result<Client> {
     let from = IpAddr::from([127, 0, 1, 1 + (index % ADDRESSES) as u8]);
     let builder = http::builder().http2_prior_knowledge().http2_initial_connection_window_size(16 << 20);
     let mut tls = (*tls::client_config()).clone();
     (tls.alpn_protocols, tls.resumption) = (vec![b"h2".to_vec()], rustls::client::Resumption::disabled());
-    Ok(builder.tls_backend_preconfigured(tls).local_address(from).build()?)
+    Ok(patience.declare(builder).tls_backend_preconfigured(tls).local_address(from).build()?)
 }
 
 impl Readers {
@@ -234,30 +237,27 @@ impl Readers {
             Kind::RecentValue => &list[rand::thread_rng().gen_range(1..STUCK.into())..][..1],
             Kind::StuckValue => &list[STUCK.into()..],
         };
-        let (mut signed, mut pause) = (None, RETRY_PAUSE);
-        loop {
-            let (client, place) = match machine {
-                Some(machine) => machine.connection_for(kind, hedge).await,
-                None => (connection(rand::random())?.into(), None),
-            };
-            let (id, body) = signed.get_or_insert_with(|| self.sign(payment, handles, hedge)).clone();
-            let Some(asked) = self.call(&client, place, body, id, handles).await? else {
-                return Ok(());
-            };
+        let client = match machine {
+            Some(machine) => machine.connection_for(kind, hedge),
+            None => connection(rand::random(), Patience::None)?.into(),
+        };
+        let ((id, body), mut pause) = (self.sign(payment, handles, hedge), RETRY_PAUSE);
+        while let Some(asked) = self.call(&client, body.clone(), id, handles).await? {
             sleep(pause.max(asked).mul_f64(1.0 + rand::random::<f64>() / 2.0)).await;
             pause = pause.mul_f64(1.5);
         }
+        Ok(())
     }
 
     /// It wants two values that these operators do not have.
     async fn crowd_in(self: Arc<Self>, index: u32) -> Result<()> {
         let payment = Payment { second: 0, index: OLD_PAYMENTS + index };
-        let (client, handles) = (connection(index)?, &payment.granted()[..2]);
+        let (client, handles) = (connection(index, Patience::None)?, &payment.granted()[..2]);
         let ((id, body), mut pause) =
             (self.sign(payment, handles, 1), 4 * CROWDS_PAUSE.mul_f64(rand::random()));
         loop {
             sleep(pause).await;
-            let asked = self.call(&client, None, body.clone(), id, handles).await?;
+            let asked = self.call(&client, body.clone(), id, handles).await?;
             pause = asked.unwrap_or_default().max(CROWDS_PAUSE.mul_f64(rand::random()));
         }
     }
@@ -290,7 +290,6 @@ impl Readers {
     async fn call(
         &self,
         client: &Client,
-        place: Option<Place>,
         body: Bytes,
         id: B256,
         handles: &[Handle],
@@ -300,7 +299,6 @@ impl Readers {
         let call = client.post(&self.url);
         let call = call.header(header::CONTENT_TYPE, binary).header(header::ACCEPT, binary).body(body);
         let Ok(mut reply) = call.send().await else { return Ok(Some(Duration::ZERO)) };
-        drop(place);
         if !reply.status().is_success() {
             let asked_s =
                 reply.headers().get(header::RETRY_AFTER).and_then(|it| it.to_str().ok()?.parse().ok());

@@ -1,19 +1,24 @@
 //! How many calls and sockets late readers cost a gateway.
 
+use std::collections::HashMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Bytes;
+use axum::extract::ConnectInfo;
+use axum::http::HeaderMap;
 use axum::response::Response;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 use veilpay_client::Client;
-use veilpay_protocol::Network;
 use veilpay_protocol::gateway::{DecryptCall, Problem, ProblemKind};
-use veilpay_transport::window::WINDOW_CALLS;
+use veilpay_protocol::{Network, wire};
+use veilpay_transport::http::Patience;
 
 use crate::read;
 use crate::world::{Conduct, Ledger, World, held, reader, reads_of, refusal};
@@ -34,8 +39,8 @@ impl Door {
         script: fn(&World, DecryptCall, usize) -> Option<Response>,
     ) -> Client {
         let (scripted, calls) = (world.clone(), self.calls.clone());
-        let gateway = Router::new().fallback(async move |call: axum::body::Bytes| {
-            let call = veilpay_protocol::wire::decode(&call).unwrap();
+        let gateway = Router::new().fallback(async move |call: Bytes| {
+            let call = wire::decode(&call).unwrap();
             match script(&scripted, call, calls.fetch_add(1, SeqCst)) {
                 Some(reply) => reply,
                 None => std::future::pending().await,
@@ -157,20 +162,34 @@ async fn a_net_pay_gets_past_two_silent_gateways_while_many_wider_reads_wait() {
 }
 
 #[tokio::test]
-async fn a_backlog_waits_in_the_client_and_a_payslip_passes_it_in_a_call_of_its_own() {
-    let (world, door) = (World::new(), Door::default());
-    let only_one_value = |world: &World, call: DecryptCall, _| {
-        matches!(&reads_of(&call)[..], [read] if read.handles.len() == 1)
-            .then(|| held([world.reply(&call, |_| Conduct::Honest)]))
+async fn a_payslip_shares_neither_a_call_nor_a_connection_with_reads_that_can_wait() {
+    const READS: usize = 100;
+    let (world, (heard, mut calls)) = (World::new(), tokio::sync::mpsc::unbounded_channel());
+    let gateway = async move |ConnectInfo(from): ConnectInfo<SocketAddr>, headers: HeaderMap, call: Bytes| {
+        let widths = reads_of(&wire::decode(&call).unwrap()).into_iter().map(|read| read.handles.len());
+        heard.send((from, Patience::named_in(&headers), Vec::from_iter(widths))).unwrap();
+        std::future::pending::<()>().await
     };
-    let (client, clerk) = (door.client(&world, 1, only_one_value).await, reader());
-    let totals = |reader| client.decrypt(&reader, &[world.handle; 2]).timeout(Duration::MAX).into_future();
-    let mut backlog: JoinSet<_> = (0..WINDOW_CALLS).map(|_| totals(reader())).collect();
-    door.until(|calls, _| calls == WINDOW_CALLS).await;
-    backlog.extend((0..100).map(|_| totals(clerk.clone())));
-    tokio::task::yield_now().await;
-    let payslips =
-        (0..20).map(|_| client.decrypt(&clerk, &[world.handle]).final_after(async {}).into_future());
-    futures::future::try_join_all(payslips).await.unwrap();
-    assert_eq!(door.calls.load(SeqCst), WINDOW_CALLS + 20);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut network = Network::clone(world.client(Ledger::default(), [Router::new()]).await.network());
+    network.gateways[0].url = format!("http://{}", listener.local_addr().unwrap());
+    let gateway = Router::new().fallback(gateway).into_make_service_with_connect_info::<SocketAddr>();
+    tokio::spawn(axum::serve(listener, gateway).into_future());
+
+    let (client, clerk) = (Client::connect(network).await.unwrap(), reader());
+    let totals = || client.decrypt(&clerk, &[world.handle; 2]);
+    let payslip = || client.decrypt(&clerk, &[world.handle]).final_after(async {});
+    let _reads: JoinSet<_> =
+        (0..READS).flat_map(|_| [totals(), payslip()]).map(|it| it.into_future()).collect();
+    let (mut reads, mut kinds) = (0, HashMap::new());
+    while reads < 2 * READS {
+        let (from, patience, widths) = calls.recv().await.unwrap();
+        assert_eq!(*kinds.entry(from).or_insert(patience), patience, "a connection has both kinds");
+        assert!(
+            !widths.contains(&1) || widths == [1] && patience == Patience::None,
+            "a payslip can be held up"
+        );
+        reads += widths.len();
+    }
+    assert!(kinds.into_values().any(|patience| patience == Patience::First));
 }

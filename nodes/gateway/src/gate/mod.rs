@@ -199,9 +199,10 @@ impl Gate {
         self.0.lock().waiting()
     }
 
-    /// Those that wait, but for spare calls.
-    pub fn due(&self) -> usize {
-        self.0.lock().calls.len()
+    /// The spare calls that wait, or the others.
+    pub fn waiting_as(&self, are_spare: bool) -> usize {
+        let queue = self.0.lock();
+        if are_spare { queue.spares.len() } else { queue.calls.len() }
     }
 
     async fn turn(&self, caller: Caller) -> Result<Turn, Full> {
