@@ -34,8 +34,11 @@ pub const STALE_HEADER: &str = "ledger-stale";
 pub const FEED_PATH: &str = "/mirror/v1";
 /// For how long a source may be silent. It doubles with each round of failures, so that a slow link works too.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// A source that has itself been out of touch for this long is left for another.
+/// A source that has itself been out of touch for this long is left for another, unless it still brings blocks. One that
+/// is far from the leader gets them late, but over many connections, and a mirror has only one.
 const SOURCE_STALE_AFTER: Duration = Duration::from_secs(1);
+/// Then it is left after so long without a block, or once it is so late.
+const LATE_SOURCE_PATIENCE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(5));
 /// Longer than a replica waits for a leader.
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(5);
 /// Across regions a submission can take 0.4 s, so these are 640 a second.
@@ -217,39 +220,41 @@ impl Mirror {
 
     /// Ends only if the source has other final blocks.
     pub async fn follow(self: Arc<Self>, node: Arc<Parts>) -> anyhow::Result<()> {
-        let fetch = async {
+        let fetch = async || {
+            let mut moved_at = Instant::now();
             loop {
-                match self.fetch_blocks(&node).await {
+                match self.fetch_blocks(&node, &mut moved_at).await {
                     Ok(()) => self.failures_in_a_row.store(0, Relaxed),
                     Err(error) if error.is::<Alarm>() => return Err(error),
                     Err(error) => self.leave_source(&error).await,
                 }
             }
         };
-        tokio::select! {
-            ended = fetch => ended,
-            ended = self.keep_returning(&node) => ended,
+        loop {
+            tokio::select! {
+                ended = fetch() => return ended,
+                marked = self.until_marked_source_is_better(&node) => self.current.store(marked, Relaxed),
+            }
         }
     }
 
-    /// Goes back to the marked source whenever that is in touch, and has this mirror's final block.
-    async fn keep_returning(&self, node: &Parts) -> anyhow::Result<()> {
+    /// Gives its place once the mirror has left it, and it is in touch or ahead.
+    async fn until_marked_source_is_better(&self, node: &Parts) -> usize {
         loop {
             sleep(TRY_MARKED_EVERY).await;
             let is_away = |marked: &usize| *marked != self.current.load(Relaxed) % self.sources.len();
             let Some(marked) = self.marked.filter(is_away) else { continue };
             // No block is newer than this, so the reply has none.
             let request = FeedRequest { sequence: u64::MAX, locator: node.chain.view().locator() };
-            let is_well =
-                |reply: FeedReply| reply.shares_a_block && reply.out_of_touch_for < SOURCE_STALE_AFTER;
-            if self.ask_at(&self.sources[marked], &request, drop).await.is_ok_and(|(reply, _)| is_well(reply))
-            {
-                self.current.store(marked, Relaxed);
+            let Ok((reply, _)) = self.ask_at(&self.sources[marked], &request, drop).await else { continue };
+            let is_ahead = reply.tip.sequence > node.chain.view().head().stamp.sequence;
+            if reply.shares_a_block && (is_ahead || reply.out_of_touch_for < SOURCE_STALE_AFTER) {
+                return marked;
             }
         }
     }
 
-    async fn fetch_blocks(&self, node: &Parts) -> anyhow::Result<()> {
+    async fn fetch_blocks(&self, node: &Parts, moved_at: &mut Instant) -> anyhow::Result<()> {
         let view = node.chain.when(View::has_room).await;
         let request = FeedRequest { sequence: view.head().stamp.sequence, locator: view.locator() };
         let (genesis, finalized, asked_at) = (view.hash_of(0)?, view.finalized(), Instant::now());
@@ -265,6 +270,7 @@ impl Mirror {
         }
         if !blocks.is_empty() {
             node.chain.try_update(|view| view.extend(blocks))?;
+            *moved_at = Instant::now();
         }
 
         let Tip { number, hash, .. } = reply.tip;
@@ -283,7 +289,9 @@ impl Mirror {
                 node.mark_ready();
             }
         }
-        ensure!(reply.out_of_touch_for < SOURCE_STALE_AFTER, "it is out of touch itself");
+        let (without_a_block, latest) = LATE_SOURCE_PATIENCE;
+        let may_be_late = if moved_at.elapsed() < without_a_block { latest } else { SOURCE_STALE_AFTER };
+        ensure!(reply.out_of_touch_for < may_be_late, "it is out of touch itself");
         Ok(())
     }
 

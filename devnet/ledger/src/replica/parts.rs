@@ -15,8 +15,10 @@ use veilpay_node::http::time_for;
 
 /// The least takes a new connection two round trips. The most passes a proxy's usual limit on a body.
 const PART_BYTES: (usize, usize) = (32 << 10, 512 << 10);
-const PARTS: usize = 128;
-const CONNECTIONS: usize = 32;
+/// Everyone waits for a new block, so all of its parts leave at once. In turns, they would take four round trips.
+pub const PARTS: usize = 128;
+/// For catching up, which shares its link with new blocks.
+pub const CONNECTIONS: usize = 32;
 /// Then the connections are taken for dead, unless the parts are large.
 pub const SILENCE: Duration = Duration::from_secs(5);
 /// A part that takes twice as long as the others did, and at least this, is sent again beside the first attempt.
@@ -55,14 +57,14 @@ impl Label {
 pub async fn move_parts<T, F: Future<Output = anyhow::Result<T>>>(
     label: Label,
     parts: Range<usize>,
+    at_once: usize,
     patience: Duration,
     attempt: impl Fn(usize) -> F,
     mut take: impl FnMut(usize, T) -> ControlFlow<()>,
 ) -> anyhow::Result<()> {
     let silence = SILENCE + time_for(label.part_bytes());
     let (mut unsent, mut sent_at) = (VecDeque::from_iter(parts), BTreeMap::<usize, Instant>::new());
-    let (mut open, mut window, mut moved, mut took) =
-        (FuturesUnordered::new(), CONNECTIONS, 0, Duration::ZERO);
+    let (mut open, mut window, mut moved, mut took) = (FuturesUnordered::new(), at_once, 0, Duration::ZERO);
     let (mut moved_at, mut quiet_since) = (Instant::now(), Instant::now());
     while !(unsent.is_empty() && sent_at.is_empty()) {
         let overdue_after = took.checked_div(moved).map_or(silence, |usual| OVERDUE.max(2 * usual));
@@ -82,7 +84,7 @@ pub async fn move_parts<T, F: Future<Output = anyhow::Result<T>>>(
         match timeout_at(wake_at, open.next()).await {
             Ok(Some((part, Ok(outcome), its_time))) => {
                 if sent_at.remove(&part).is_some() {
-                    (moved, took, window) = (moved + 1, took + its_time, CONNECTIONS.min(window + 1));
+                    (moved, took, window) = (moved + 1, took + its_time, at_once.min(window + 1));
                     (moved_at, quiet_since) = (Instant::now(), Instant::now());
                     if take(part, outcome).is_break() {
                         break;
@@ -144,7 +146,7 @@ mod tests {
             taken.push(part);
             ControlFlow::Continue(())
         };
-        move_parts(label, 0..label.parts(), Duration::from_secs(30), attempt, take).await?;
+        move_parts(label, 0..label.parts(), CONNECTIONS, Duration::from_secs(30), attempt, take).await?;
         taken.sort_unstable();
         assert!(taken.into_iter().eq(0..128));
         Ok((start.elapsed().as_secs_f64(), attempts.into_inner()))

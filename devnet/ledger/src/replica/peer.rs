@@ -25,7 +25,7 @@ use tokio::time::timeout;
 
 use super::copies::Serial;
 use super::depot::Opening;
-use super::parts::{Label, SILENCE, move_parts};
+use super::parts::{CONNECTIONS, Label, PARTS, SILENCE, move_parts};
 use super::reach::Reach;
 use super::types::{LogId, Mark, Snapshot, Types, Vote};
 use crate::store::snapshot::Piece;
@@ -161,7 +161,7 @@ impl Peer {
             answer = reply;
             if answer.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         };
-        move_parts(label, 0..label.parts(), RESUME_WITHIN, send, take).await?;
+        move_parts(label, 0..label.parts(), PARTS, RESUME_WITHIN, send, take).await?;
         Ok(postcard::from_bytes(&answer.context("it has lost some parts")?)?)
     }
 
@@ -180,7 +180,7 @@ impl Peer {
                 parts.insert(part, content);
                 ControlFlow::Continue(())
             };
-            move_parts(label, 1..label.parts(), patience, ask, take).await?;
+            move_parts(label, 1..label.parts(), CONNECTIONS, patience, ask, take).await?;
         }
         Ok(postcard::from_bytes(&Vec::from_iter(parts.into_values()).concat())?)
     }
