@@ -10,6 +10,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::{runtime::Handle, time::sleep};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use veilpay_adversary::{DirectProbe, RigAsks};
@@ -30,7 +31,7 @@ const RESEND_PAUSE: Duration = Duration::from_millis(200);
 const ERRORS_KEPT: usize = 20;
 
 /// Whether people share their connections to the gateways.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Sockets {
     Shared,
     Own,

@@ -24,6 +24,11 @@ pub struct Layout {
     pub record_one_in: Option<u32>,
     /// Record only these nodes, and the spares. The others then have no front to slow them.
     pub record_only: Option<Seats>,
+    // Off by default. Gain: gateways meet each reader on a socket of its own, as they would in life. Why off: each waiting
+    // reader then holds up to three files, and a national flood has more than a machine may open. Turn on: with few
+    // readers for each load machine. See journal/a-benchmark-that-keeps-up.md.
+    /// Whether each reader has connections of its own to the gateways.
+    pub own_connections: bool,
     /// Played on top of the scenario's own.
     #[serde(rename = "fault")]
     pub faults: Vec<Fault>,
@@ -38,7 +43,7 @@ pub struct Seats {
 
 impl Default for Layout {
     fn default() -> Self {
-        let (machines, record_one_in, record_only, faults) = Default::default();
+        let (machines, record_one_in, record_only, own_connections, faults) = Default::default();
         Self {
             machines,
             operators: OPERATORS,
@@ -46,6 +51,7 @@ impl Default for Layout {
             gateways: GATEWAYS,
             record_one_in,
             record_only,
+            own_connections,
             faults,
         }
     }

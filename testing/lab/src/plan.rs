@@ -20,6 +20,7 @@ use veilpay_scenario::{FaultKind, GATEWAYS, REGIONS, Regions, Role, Scenario};
 
 use crate::{
     commit,
+    context::Sockets,
     layout::{Layout, Service, WITNESSES},
     records::{LEAD, Remote},
 };
@@ -51,6 +52,7 @@ pub struct Plan {
     /// The operators and key nodes that have a front even without a fault, by name.
     pub recorded: Vec<String>,
     pub sample: Sample,
+    pub sockets: Sockets,
     /// Each machine serves its records here, and its processes' ports follow.
     pub first_port: u16,
     /// If the machines are namespaces of one.
@@ -140,6 +142,7 @@ impl Plan {
             processes: Vec::new(),
             recorded: Vec::new(),
             sample: sample.context("`record_one_in` must be a power of two")?,
+            sockets: if layout.own_connections { Sockets::Own } else { Sockets::Shared },
             first_port,
             emulation: None,
             dir: PathBuf::new(),

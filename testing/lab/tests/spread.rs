@@ -63,6 +63,7 @@ const COLLAPSE_LAYOUT: &str = r#"
 operators = 1
 key_nodes = 1
 gateways = 4
+own_connections = true
 machines = [
     { count = 2, cores = 1, runs = ["load"] },
     { count = 2, cores = 1, runs = ["ledger", "mirror", "operator", "key", "gateway"] },

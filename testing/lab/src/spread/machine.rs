@@ -29,7 +29,7 @@ use super::{
 use crate::{
     bench::Lead,
     clock::Clock,
-    context::{LoadContext, Sockets},
+    context::LoadContext,
     generator::{Prepared, add_gas},
     layout::Service,
     measure::{Delays, Measurements, Sampler, on_runtime},
@@ -248,8 +248,9 @@ impl Machine {
         let (scenario, funder) = (self.plan.scenario.clone(), self.plan.identity(FUNDER)?);
         let population = spawn_blocking(move || Population::new(scenario, &funder, shard)).await?;
         let opening = lead.reached(Milestone::Opened).await?;
-        let ctx = LoadContext::connect(population, network, Sockets::Shared, Recorder::create(dir, writer)?)
-            .await?;
+        let ctx =
+            LoadContext::connect(population, network, self.plan.sockets, Recorder::create(dir, writer)?)
+                .await?;
         let (fixtures, finalizing) = setup::found(&ctx, opening).await?;
         let prepared = Prepared::new(&ctx, fixtures, finalizing).await?;
         self.records.note(Milestone::Hired, &prepared.last_block)?;
@@ -285,7 +286,7 @@ impl Machine {
             sampler: &self.nodes.sampler,
             start: &StartArgs { start_file: None, lead_s: START_AHEAD_S },
             junk_input_bytes: 0,
-            sockets: Sockets::Shared,
+            sockets: self.plan.sockets,
             began: self.began,
         };
         let sampled = match self.plan.sample.count() {
