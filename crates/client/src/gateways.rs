@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use alloy_primitives::bytes::Bytes;
 use parking_lot::Mutex;
+use rand::seq::SliceRandom;
 use reqwest::header::{ACCEPT, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
 use reqwest::{Client, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
@@ -86,12 +87,16 @@ impl Gateways {
         self.gateways.len()
     }
 
-    /// Every gateway, the least blamed first. Those that are blamed alike take turns.
+    /// Every gateway, the least blamed first. Those that are blamed alike take turns at being first, and follow in any
+    /// order, so that a slow gateway's readers do not all go on to the same one.
     pub fn ranked(&self) -> Vec<usize> {
         let mut ranked: Vec<_> = (0..self.len()).map(|index| (self.current_blame(index), index)).collect();
         ranked.sort_unstable();
         let turn = self.picks.fetch_add(1, Ordering::Relaxed);
-        ranked.chunk_by_mut(|a, b| a.0 == b.0).for_each(|alike| alike.rotate_left(turn % alike.len()));
+        ranked.chunk_by_mut(|a, b| a.0 == b.0).for_each(|alike| {
+            alike.rotate_left(turn % alike.len());
+            alike[1..].shuffle(&mut rand::thread_rng());
+        });
         ranked.into_iter().map(|(_, index)| index).collect()
     }
 
