@@ -92,12 +92,16 @@ impl RequestPool {
         let head_start_ms = self.copies[entry.route().lane()].head_start_ms() - given_ms;
         match entry.since_ms + u64::from(entry.call.hedge) * head_start_ms {
             ends_ms if ends_ms > now_ms => _ = self.timers.insert((ends_ms, serial, Timer::HeadStartEnds)),
-            _ => self.queue_copy(serial),
+            _ => self.queue_copy(serial, now_ms),
         }
     }
 
-    pub(super) fn queue_copy(&mut self, serial: Serial) {
+    pub(super) fn queue_copy(&mut self, serial: Serial, now_ms: u64) {
         let entry = &self.entries[&serial];
+        // It may have to wait for operators, and must take no other copy's room meanwhile.
+        if entry.values.is_none() && !self.is_recorded(entry.route()) {
+            return self.go_on(serial, now_ms);
+        }
         self.copies[entry.route().lane()].queue.push(entry.route().flow, Reverse(serial), entry.cost);
     }
 

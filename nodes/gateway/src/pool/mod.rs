@@ -351,7 +351,7 @@ impl RequestPool {
             match (timer, self.entries.get(&serial).map(|entry| entry.phase)) {
                 (Timer::Review, Some(_)) => self.review(serial, now_ms),
                 (Timer::Rescreen, Some(Phase::Searching(_))) => self.start_over(serial, 0, now_ms),
-                (Timer::HeadStartEnds, Some(Phase::Held)) => self.queue_copy(serial),
+                (Timer::HeadStartEnds, Some(Phase::Held)) => self.queue_copy(serial, now_ms),
                 _ => {}
             }
         }
@@ -377,8 +377,10 @@ impl RequestPool {
         let entry = &self.entries[&serial];
         let unsettled = entry.block().filter(|&block| block > self.stats.finalized);
         self.unsettled.extend(unsettled.map(|block| (block, serial)));
-        // An old value waits for nothing else, so a copy is not even fetched until its turn.
-        if entry.call.hedge > 0 && unsettled.is_none() && self.is_recorded(entry.route()) {
+        // An old value waits for nothing else, so a copy is not even fetched until its turn. A flood's newer values
+        // are not sought until the head start has ended, since votes cost most of what an answer does.
+        let can_wait = entry.route().lane() == Lane::Narrow || self.is_recorded(entry.route());
+        if entry.call.hedge > 0 && unsettled.is_none() && can_wait {
             self.hold_copy(serial, now_ms);
         } else {
             self.go_on(serial, now_ms);

@@ -2,9 +2,9 @@
 
 use veilpay_gateway::pool::{POLL_MS, ReadKey};
 use veilpay_protocol::gateway::HEDGE_STEP_MS;
-use veilpay_protocol::{Class, Grantor};
+use veilpay_protocol::{Class, Event, Grantor, PermanentGrant};
 
-use crate::world::{Asking, FINDING_MS, FIRM, OTHER_FIRM, World, handle, permanent, revocable};
+use crate::world::{Asking, FINDING_MS, FIRM, OTHER_FIRM, World, handle, permanent, reader, revocable};
 
 fn on_the_ledger_way(world: &mut World, hedge: u8) -> (Asking, ReadKey) {
     let call = Asking { hedge, ..world.request() };
@@ -148,5 +148,22 @@ fn a_copy_that_claims_to_be_a_hedge_does_not_hold_up_the_readers_own_call_on_eit
     world.finalize(block.number);
     [0, 8].into_iter().for_each(|hedge| _ = world.call(&Asking { hedge, ..payslip.clone() }));
     world.pass(POLL_MS);
+    assert_eq!(world.asked_for(id).len(), 9);
+}
+
+#[test]
+fn a_gateway_that_is_slow_itself_asks_no_operator_for_a_copy_of_a_newer_value_until_the_head_start_ends() {
+    let (mut world, worker) = (World::new(), reader());
+    old_values(&mut world, 200, 0, FIRM);
+    world.pass(2_000);
+    world.serve();
+    let grant = PermanentGrant { reader: worker.address(), grantor: FIRM, handles: vec![handle(20)] };
+    world.commit(vec![Event::GrantedForever(grant)]);
+    world.finalize_all();
+    let copy = Asking { hedge: 1, ..world.request_of(&worker, &[handle(20)]) };
+    let id = world.call(&copy);
+    world.pass(1_000);
+    assert_eq!(world.operators.told, 0);
+    world.pass(2_000);
     assert_eq!(world.asked_for(id).len(), 9);
 }
