@@ -202,9 +202,7 @@ impl Command {
     fn check_files(&self) -> Result<()> {
         use veilpay_payroll::sheet::Layout;
         match self {
-            Self::Hire { file, .. } => {
-                file.read(Layout::any_hires).map(|it| it.map_or((), |it| file.keep(it)))
-            }
+            Self::Hire { file, .. } => file.read(Layout::newcomers).map(|it| file.keep(it)),
             Self::Pay { file, .. } => file.read(Layout::payments).map(|it| file.keep(it)),
             Self::Change(Change::GrantTax { file, .. }) => file.read(Layout::listed).map(|it| file.keep(it)),
             Self::New(NewCommand::DismissFile { file, .. }) => {

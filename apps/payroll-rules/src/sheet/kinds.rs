@@ -214,14 +214,6 @@ impl Layout {
         self.read(&self.open(file)?, NAMED_HIRE, newcomer)
     }
 
-    /// Fails only if no firm could hire from the file. `None` if just one that takes no names could.
-    pub fn any_hires(&self, file: &[u8]) -> Result<Option<Sheet<Newcomer>>, SheetError> {
-        let table = self.open(file)?;
-        self.read(&table, NAMED_HIRE, newcomer)
-            .map(Some)
-            .or_else(|_| self.read(&table, HIRE, |_| Ok(())).map(|_| None))
-    }
-
     /// Reads new salaries, limits and names. An empty cell changes nothing.
     pub fn new_terms(&self, file: &[u8]) -> Result<Sheet<NewTerms>, SheetError> {
         let sheet = self.read(

@@ -70,6 +70,20 @@ fn a_newcomer_is_held_against_the_staff() {
 }
 
 #[test]
+fn a_newcomer_with_a_staff_number_needs_no_address() {
+    hire("Employee ID,Name,Salary\nE7,Dee Ash,3000\nE8,Eve Yew,2000\nTotal,,5000")
+        .is(Clean, "No address: 2 of");
+    hire("Employee ID,Name,Address,Salary\nE7,Dee Ash,1 Main St,3000").is(Clean, "No address: 1 of");
+    hire("Employee ID,Name,Wallet,Salary\nE7,Dee Ash,DEE,3000\nE8,Eve Yew,,2000")
+        .is(Clean, "No address: 1 of");
+    hire("Employee ID,Name,Salary\nE7,Ann Oak,3000").is(NeedsYes, "E7 would be a second \"Ann Oak\"");
+    hire("Employee ID,Name,Salary\nE7,Dee Ash,3000\ne7,Eve Yew,2000").is(Refused, "already on line 2");
+    hire("Employee ID,Name,Salary\nE7,Dee Ash,3000\n,Eve Yew,2000").is(Refused, "staff number is missing");
+    // A wallet that was meant is never passed over for a link.
+    hire("Employee ID,Name,Wallet,Salary\nE7,Dee Ash,dee.eth,3000").is(Refused, "Wallet");
+}
+
+#[test]
 fn a_new_address_without_a_checksum_needs_a_yes() {
     let typed = address(4).to_string().to_lowercase();
     hire(&format!("address,salary\n{typed},3000")).is(NeedsYes, "has no checksum");
