@@ -2,12 +2,12 @@
 
 use std::{
     fmt, fs,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, UNIX_EPOCH},
 };
 
-use alloy_primitives::{U256, utils::parse_ether};
+use alloy_primitives::{U256, keccak256, utils::parse_ether};
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use serde::Serialize;
@@ -43,6 +43,37 @@ pub struct KeygenArgs {
     /// For a founding key node with no such folder. Whoever steals this secret then gets its share of every epoch
     #[arg(long, conflicts_with_all = ["address", "backup"])]
     decline_backup: bool,
+    /// Derive the key from this one, so that one backup brings back the keys of any number of firms
+    #[arg(long, value_name = "FILE", requires = "name", conflicts_with_all = ["backup", "decline_backup"])]
+    from: Option<PathBuf>,
+    /// With --from, which key: letters, digits, dots and hyphens, such as a client's number. Capitals do not count
+    #[arg(long = "for", value_name = "NAME", requires = "from", value_parser = key_name)]
+    name: Option<String>,
+}
+
+/// Only what is typed alike on every machine, since another name gives another key.
+fn key_name(text: &str) -> Result<String, &'static str> {
+    match !text.is_empty() && text.chars().all(|it| it.is_ascii_alphanumeric() || ".-".contains(it)) {
+        true => Ok(text.to_ascii_lowercase()),
+        false => Err("use only the letters a to z, digits, dots and hyphens"),
+    }
+}
+
+/// Writes the key that `name` has under the one in `from`, unless the file has it already.
+fn derive_key(file: &Path, from: &Path, name: &str) -> Result<Identity> {
+    let bad = |error: anyhow::Error| Exit::BadInput.because(format!("{error:#}"));
+    let secret = identity_file::read(from).map_err(bad)?.reveal();
+    let hash = keccak256([b"veilpay/firm-key", secret.as_bytes(), name.as_bytes()].concat());
+    let derived = Identity::from_secret(&hash.0)?;
+    if !file.exists() {
+        identity_file::write(file, &derived)?;
+    }
+    match identity_file::read(file).map_err(bad)?.address() == derived.address() {
+        true => Ok(derived),
+        false => {
+            Err(Exit::BadInput.because(format!("{} holds another key, and is left as it is", file.display())))
+        }
+    }
 }
 
 /// What a party hands to whoever writes the committee file.
@@ -68,7 +99,10 @@ impl fmt::Display for PublicHalf {
 }
 
 pub fn keygen(args: KeygenArgs, output: Output) -> Result<()> {
-    let identity = identity_file::read_or_create(&args.key)?;
+    let identity = match args.from.as_deref().zip(args.name.as_deref()) {
+        Some((from, name)) => derive_key(&args.key, from, name)?,
+        None => identity_file::read_or_create(&args.key)?,
+    };
     if args.address {
         return output.result(&identity.address());
     }
@@ -289,4 +323,24 @@ pub async fn connect(ledger: &str, account: Identity) -> Result<Sender> {
     };
     let watcher = watcher.context("cannot reach the ledger").map_err(|error| Exit::Down.because(error))?;
     Ok(Sender::new(&watcher, Arc::new(account)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_secret_always_gives_a_name_the_same_key_and_replaces_no_other() {
+        let dir = tempfile::tempdir().unwrap();
+        let [bureau, acme, beta] = ["bureau", "acme", "beta"].map(|it| dir.path().join(it));
+        identity_file::write(&bureau, &Identity::from_secret(&B256::with_last_byte(1).0).unwrap()).unwrap();
+        let derive = |file, name| derive_key(file, &bureau, &key_name(name).unwrap()).map(|it| it.address());
+        // Firms depend on this address for good.
+        let known: Address = "0xb14D8BCA5a3Ce4a6C42923132459bcF7A019fA7b".parse().unwrap();
+        assert_eq!([derive(&acme, "Acme-7").unwrap(), derive(&acme, "acme-7").unwrap()], [known; 2]);
+        assert_ne!(derive(&beta, "acme-8").unwrap(), known);
+        assert!(derive(&acme, "acme-8").is_err() && derive(&bureau, "acme-7").is_err());
+        assert_eq!(identity_file::read(&acme).unwrap().address(), known);
+        assert!(key_name("Café").is_err() && key_name("a b").is_err() && key_name("").is_err());
+    }
 }
