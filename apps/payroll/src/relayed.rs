@@ -116,7 +116,9 @@ async fn post(url: &str, call: &Value) -> Result<Option<B256>, Error> {
         409 => Ok(None),
         424 => Err(unknown("says that it cannot send just now")),
         429 => Err(unknown("says that it is busy, or has paid for all that it may today")),
-        400..500 => Err(unknown("says that it does not pay for this firm or this call")),
+        400..500 => Err(unknown(
+            "says that it does not pay for this firm or this call. The employer may need `veilpay quota request`",
+        )),
         _ => Err(no_answer(&reply.status())),
     }
 }

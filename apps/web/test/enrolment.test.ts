@@ -54,10 +54,11 @@ test('a phone with a passkey and no gas claims, reads, collects, sends and withd
   const words = await setUp(page)
   await see(page, 'Acme knows you as Ann Oak')
   expect(page.url()).toBe(`${pagesByName()}/?firm=${firm.toLowerCase()}#/worker`)
+  // Each takes transactions of the same key, and an eager worker does not wait.
+  await press(page, 'Collect my pay')
   await openPayslip(page, '$2,600.00')
   expect((await run('links')).map((it: { name: string }) => it.name)).toEqual(['Bob Elm', 'Cy Fir'])
 
-  await press(page, 'Collect my pay')
   await see(page, '$2,600.00 collected')
   const money = card(page, 'Your money')
   await press(money, 'Show balance')
@@ -116,7 +117,10 @@ test('a clerk exports and replaces links on the page, and starts over after a wr
   const [boss, thief] = [somebody(), somebody()]
   await giveGas(boss)
   const { page } = await pageOf(boss)
+  // The registrar is away, so the firm has no quota and the relayer would pay for no claim.
+  await page.route('**/v1/quotas/*', (route) => route.abort())
   const firm = await createFirm(page)
+  await page.unroute('**/v1/quotas/*')
   await deposit(page, '100000')
   expect(await apply(page, 'Roster', HIRES)).toContain('up to date')
   const links = card(page, 'Links')
@@ -126,7 +130,9 @@ test('a clerk exports and replaces links on the page, and starts over after a wr
     return Object.fromEntries(rows.map((it) => it.split(',').slice(-2).reverse()))
   }
   await press(links, 'See who has not claimed')
+  await see(links, 'until this firm has a quota')
   const first = await exported()
+  await links.getByText('until this firm has a quota').waitFor({ state: 'detached' })
   const listed = await veilpay(`payroll links --payroll ${firm} --pages ${net.pages}`, boss)
   expect(listed.map((it: { link: string }) => it.link)).toEqual([first.E1, first.E2, first.E3])
 

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Args;
 use serde_json::json;
+use veilpay_payroll::Error as HostError;
 use veilpay_payroll_client::{Enrolment, Error, Firm, Host, Job, Link, LinkStatus, Worker};
 
 use super::{
@@ -90,6 +91,7 @@ impl Office<'_> {
             }
         }
         if pages.is_some() && count(LinkStatus::Open) != 0 {
+            self.ensure_relaying().await?;
             self.output
                 .progress("Whoever has a link can take that worker's pay. Send each to its worker alone");
         }
@@ -102,6 +104,21 @@ impl Office<'_> {
             table.push(&name, &number, worker, cells);
         }
         self.output.figures(&table)
+    }
+
+    /// The relayer pays only for a firm with a quota, and the registrar may have been away when the firm was created.
+    async fn ensure_relaying(&self) -> Result<()> {
+        let quotas = self.host.client().quotas();
+        let quota = quotas.paying_for(self.firm().address()).await.map_err(HostError::from)?;
+        let refusal = match quota {
+            Some(quota) if quota.bucket.capacity_ms == 0 => quotas.request(quota.sponsor).await.err(),
+            _ => None,
+        };
+        if let Some(why) = refusal {
+            self.output
+                .warn(format!("no worker can claim without gas until this firm has a quota, and {why}"));
+        }
+        Ok(())
     }
 
     pub async fn new_links(&self, args: &NewLinkArgs) -> Result<()> {

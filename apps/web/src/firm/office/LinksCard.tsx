@@ -1,5 +1,6 @@
 /** The workers who were hired without an address: who has not claimed, and their links. */
 
+import type { Quota } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
 import { plural } from '../../format.ts'
 import { formatTime } from '../../token/Record.tsx'
@@ -16,7 +17,9 @@ import { Action, nameOf, People } from './People.tsx'
 const UNKNOWN =
   'made with other words, or on the command line. Sign in again and give those words, or make new ones.'
 
-export function LinksCard(books: Books) {
+type Props = Books & { quota?: Quota }
+
+export function LinksCard(books: Props) {
   const [looks, setLooks] = useState(0)
   return (
     <Card title="Links">
@@ -34,7 +37,7 @@ export function LinksCard(books: Books) {
   )
 }
 
-function Enrolments({ office, summary, looks }: Books & { looks: number }) {
+function Enrolments({ office, summary, quota, looks }: Props & { looks: number }) {
   const { result, error } = useLoad(
     (signal) => office.ask('enrolments', null, { signal }),
     [summary.terms_version, looks],
@@ -66,8 +69,13 @@ function Enrolments({ office, summary, looks }: Books & { looks: number }) {
       (watch) => office.ask('plan_fresh_start', it.number, watch),
       `${nameOf(it)} has a new link, for all later pay.`,
     )
-  const withLinks = async (watch: Watch) =>
-    (await office.ask('enrolments', location.origin, watch)).filter((it) => it.status !== 'claimed')
+  const withLinks = async (watch: Watch) => {
+    // The registrar may have been away when the firm was created.
+    if (quota?.capacityMs === 0)
+      await office.session.wallet.requestQuota({ address: quota.sponsor }).catch(() => {})
+    const all = await office.ask('enrolments', location.origin, watch)
+    return all.filter((it) => it.status !== 'claimed')
+  }
   const show = (whose: Enrolment) =>
     job.start(async (watch) => {
       const it = (await withLinks(watch)).find(({ worker }) => worker === whose.worker)
@@ -88,6 +96,12 @@ function Enrolments({ office, summary, looks }: Books & { looks: number }) {
   return (
     <>
       <h3>Not claimed: {plural(waiting.length, 'worker')}</h3>
+      {quota?.capacityMs === 0 && waiting.length > 0 && (
+        <Notice tone="warn">
+          No worker can claim without gas until this firm has a quota. Exporting the links asks the
+          registrar for one.
+        </Notice>
+      )}
       {voided > 0 && (
         <Notice tone="warn">
           A change of the firm's keys, or a restore of the ledger, has voided{' '}

@@ -135,7 +135,7 @@ function OpenBooks({ office, ask, summary }: Pick<Books, 'office' | 'ask' | 'sum
           Staff: columns(
             <>
               <StaffCard {...books} />
-              <LinksCard {...books} />
+              <LinksCard {...books} quota={quota} />
               <RosterCard {...books} quota={quota} />
             </>,
             <StaffFileCards {...books} quota={quota} />,

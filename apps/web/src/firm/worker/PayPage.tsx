@@ -1,5 +1,6 @@
 /** The worker's page for a firm that runs on payroll's Rust client. */
 
+import type { ComponentChildren } from 'preact'
 import { useMemo, useState } from 'preact/hooks'
 import { type Address, getAddress, isAddressEqual } from 'viem'
 import { WordsCard } from '../../keys/KeyCards.tsx'
@@ -48,9 +49,24 @@ export function PayPage({ session }: { session: Session }) {
       />
       {/* It outlives the change of page that its own first step brings about. */}
       <div class="narrow on-screen">
-        <RecoverCard session={session} token={summary.token} onRecovered={setColleague} />
+        <Folded session={session} summary="Take over from another key">
+          <RecoverCard session={session} token={summary.token} onRecovered={setColleague} />
+        </Folded>
       </div>
     </>
+  )
+}
+
+type FoldedProps = { session: Session; summary: string; children: ComponentChildren }
+
+/** For what a worker who has its 12 words seldom needs. */
+function Folded({ session, summary, children }: FoldedProps) {
+  if (!session.ownKey) return children
+  return (
+    <details>
+      <summary>{summary}</summary>
+      {children}
+    </details>
   )
 }
 
@@ -140,7 +156,9 @@ function Cards(account: Account) {
           {!summary.token && <TokenCard visitor={session} />}
           <ReadersCard session={session} history={historyOf(account)} />
           {session.ownKey && <WordsCard ownKey={session.ownKey} />}
-          <RecoveryAddressCard {...account} />
+          <Folded session={session} summary="Name a second key">
+            <RecoveryAddressCard {...account} />
+          </Folded>
         </div>
       </div>
     </>

@@ -142,7 +142,12 @@ function Slip(props: SlipProps) {
         <p class="muted">Your employer has not released it yet, and can still correct it.</p>
       )}
       <Failure error={task.error} />
-      {task.busy && <DecryptionSteps progress={task.status} />}
+      {task.busy &&
+        (props.session.ownKey && !task.status ? (
+          <p class="muted">Opening. One from before your claim takes a few more seconds…</p>
+        ) : (
+          <DecryptionSteps progress={task.status} />
+        ))}
       {slip && <Figures slip={slip} />}
       {slip && <HandleLink net={posting.net} />}
       {slip && !isTakenBack && (
