@@ -858,6 +858,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`reused-reference-blames-the-amount`](bugs/reused-reference-blames-the-amount.md) | After a takeover, a repeated withdrawal was refused as "another amount". |  | Fixed |
 | [`dated-salaries-out-of-order`](bugs/dated-salaries-out-of-order.md) | A late period was paid at a later salary, and a second dated raise dropped the first. | Y33 | Fixed |
 | [`failed-proof-shows-the-treasury`](bugs/failed-proof-shows-the-treasury.md) | A funding whose proof failed published the treasury. | Y25 | Fixed |
+| [`links-for-the-reader`](bugs/links-for-the-reader.md) | A firm's reader, or a former key, could claim every open link. | N18, N20, Y35 | Fixed |
 | [`standby-gives-the-lead-back`](bugs/standby-gives-the-lead-back.md) | A standby that had just taken over yielded to the leader that woke. |  | Fixed |
 
 ## Reads
@@ -985,6 +986,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [Every payment is a table's row](pay-on-tables.md) | 2027-01-10 | Its checks and its gas are superseded by [one check](one-check-for-a-funding.md). |
 | [One check for a funding, and where a payday's gas goes](one-check-for-a-funding.md) | 2027-01-10 | |
 | [Staff numbers, rosters and dated raises](staff-numbers-and-rosters.md) | 2027-01-10 | |
+| [Enrolling workers who have no wallet](enrolment.md) | 2027-01-10 | |
 | [Paying and reading in few round trips](paying-in-few-round-trips.md) | 2027-01-10 | |
 
 ## Measuring
