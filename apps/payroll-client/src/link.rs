@@ -103,6 +103,12 @@ pub(crate) fn keyless(firm: Address, seed: B256) -> Address {
 }
 
 impl<H: Host> Firm<H> {
+    /// How many workers need a new link, as all who have not claimed do after a change of the firm's keys.
+    pub async fn void_links(&self) -> Result<usize, Error> {
+        let links = self.links(&Vec::from_iter(self.members().await?.iter().map(|it| it.account))).await?;
+        Ok(links.iter().filter(|it| it.exists() && !it.is_open && it.claimed_at().is_none()).count())
+    }
+
     /// Under an earlier release's code, nobody has one.
     pub(crate) async fn links(&self, accounts: &[Address]) -> Result<Vec<Stored>, Error> {
         let page = async |some: &[Address]| {

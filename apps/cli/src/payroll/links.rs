@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Args;
 use serde_json::json;
-use veilpay_payroll::Error as HostError;
+use veilpay_payroll::{Error as HostError, Native};
 use veilpay_payroll_client::{Enrolment, Error, Firm, Host, Job, Link, LinkStatus, Worker};
 
 use super::{
@@ -18,6 +18,7 @@ use super::{
 use crate::{exit::Exit, output::Output};
 
 const HOW_TO_EXPORT: &str = "`veilpay payroll links --pages URL` lists the links to send.";
+const HOW_TO_REPLACE: &str = "`veilpay payroll new-link --unclaimed` makes new ones, to send again";
 
 #[derive(Args)]
 pub struct LinksArgs {
@@ -74,22 +75,12 @@ impl Office<'_> {
         let mut found = self.employer.enrolments(pages.as_deref()).await?;
         found.retain(|it| *all || it.status != LinkStatus::Claimed);
         let count = |status| found.iter().filter(|it| it.status == status).count();
-        for (stale, why) in [
-            (
-                count(LinkStatus::Unknown),
-                "were made on the page, or by another signer, and cannot be shown here",
-            ),
-            (
-                count(LinkStatus::Void),
-                "are void, since the firm's keys have changed or the ledger was restored",
-            ),
-        ] {
-            if stale != 0 {
-                self.output.warn(format!(
-                    "{stale} of the links {why}. `veilpay payroll new-link --unclaimed` replaces them"
-                ));
-            }
+        if let unknown @ 1.. = count(LinkStatus::Unknown) {
+            self.output.warn(format!(
+                "{unknown} of the links were made on the page, or by another signer, and cannot be shown here. {HOW_TO_REPLACE}"
+            ));
         }
+        warn_of_void_links(self.firm(), self.output).await;
         if pages.is_some() && count(LinkStatus::Open) != 0 {
             self.ensure_relaying().await?;
             self.output
@@ -161,6 +152,16 @@ impl Office<'_> {
     }
 }
 
+/// It never fails, since the command itself is done.
+pub async fn warn_of_void_links(firm: &Firm<Native>, output: Output) {
+    if let Ok(count @ 1..) = firm.void_links().await {
+        output.warn(format!(
+            "{count} of the workers' links are void, since the firm's keys have changed or the ledger was restored. \
+             {HOW_TO_REPLACE}"
+        ));
+    }
+}
+
 pub async fn claim(ClaimArgs { link, payer, mut party }: ClaimArgs, output: Output) -> Result<()> {
     let link: Link = link.parse()?;
     party.payer = payer;
@@ -175,8 +176,8 @@ pub async fn claim(ClaimArgs { link, payer, mut party }: ClaimArgs, output: Outp
         let names = Worker::open(firm, link.account).await?.names().await.unwrap_or_default();
         if !names.worker.is_empty() {
             output.progress(format!(
-                "{:?} knows you as {:?}. If that is not you, tell them at once",
-                names.firm, names.worker
+                "Your employer knows you as {:?}. If that is not you, tell them at once",
+                names.worker
             ));
         }
         let done = format!(

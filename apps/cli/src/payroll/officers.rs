@@ -8,7 +8,7 @@ use veilpay_payroll::Native;
 use veilpay_payroll_client::{Employer, Error, Firm, Host, Job, SpareOf};
 use veilpay_protocol::Address;
 
-use super::{command::OfficerArgs, office::Office, party::AtFirm, results::Done};
+use super::{command::OfficerArgs, links::warn_of_void_links, office::Office, party::AtFirm, results::Done};
 use crate::{exit::Exit, failure::exit_of, output::Output};
 
 /// Prints this party's address, the key that would read for it, and its signature.
@@ -87,6 +87,7 @@ pub async fn take_over(firm: Firm<Native>, at: &AtFirm, output: Output) -> Resul
     let host = at.party.host().await?;
     host.wait_for_earlier().await?;
     Employer::new(firm.clone()).take_over(host.reader()).await?;
+    warn_of_void_links(&firm, output).await;
     let now = firm.summary().await?.officers;
     let next =
         OfficerArgs { employer: now.employer, approver: Some(now.approver).filter(|it| !it.is_zero()) };
@@ -133,6 +134,7 @@ impl Office<'_> {
     pub async fn name_reader(&self) -> Result<()> {
         self.host.wait_for_earlier().await?;
         self.employer.name_reader(self.host.reader()).await?;
+        warn_of_void_links(self.firm(), self.output).await;
         self.output.result(&Done::new(format!("{} reads for the firm.", self.host.reader())))
     }
 
@@ -159,6 +161,8 @@ impl Office<'_> {
             ));
         }
         let job = Job::Officers { employer, approver, reader, consents };
-        self.change(&job, describe(next)).await
+        self.change(&job, describe(next)).await?;
+        warn_of_void_links(self.firm(), self.output).await;
+        Ok(())
     }
 }

@@ -166,6 +166,7 @@ fn a_change_of_keys_or_a_restore_voids_every_link_until_it_is_replaced() {
         };
         desk.must(desk.handover("heir", None).await).await;
         desk.boss = "heir";
+        assert_eq!(desk.employer().await.firm().void_links().await.unwrap(), 2);
         assert_eq!(statuses(&desk).await, [LinkStatus::Void; 2]);
         assert!(matches!(claim(&desk, old[0], &desk.party("boss")).await, Err(Error::LinkVoid)));
         let second = replace(&desk).await;

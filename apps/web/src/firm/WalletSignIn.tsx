@@ -51,7 +51,8 @@ function Naming({ session, title, as: role, named, children }: Props) {
         <p>
           Your wallet is a contract, so a key in this browser reads for it. That key cannot move
           your money. One signature names it, in place of any that another browser has.
-          {role === 'employer' && ' A request that waits for a second approval must be made again.'}
+          {role === 'employer' &&
+            ' A request that waits for a second approval must be made again, and so must every worker’s link that is not claimed.'}
         </p>
         <Failure error={task.error} />
         <button type="button" class="primary" disabled={task.busy} onClick={signIn}>

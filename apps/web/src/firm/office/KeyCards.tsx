@@ -9,6 +9,7 @@ import { asAnyone, asSigner, newReader } from '../client.ts'
 import type { Job } from '../types.ts'
 import type { Books, Visit } from './books.ts'
 import { carryOut, JobState, useJob } from './job.tsx'
+import { VOIDS_LINKS } from './LinksCard.tsx'
 
 type Officers = Extract<Job, { officers: unknown }>['officers']
 
@@ -118,7 +119,7 @@ export function OfficersCard({ office, summary }: Pick<Books, 'office' | 'summar
       const warning = isMine ? '' : ' This wallet can then do nothing more here.'
       const waiting = !isMine && (await asAnyone(office.session)('due', null)).withdrawal
       const more = waiting ? ` The withdrawal to ${getAddress(waiting.to)} is called off.` : ''
-      if (!confirm(`From now on, ${describeOfficers(officers)}.${warning}${more}`))
+      if (!confirm(`From now on, ${describeOfficers(officers)}.${warning}${more} ${VOIDS_LINKS}`))
         return { tone: 'idle', words: 'Nothing was changed.' }
       return carryOut(office, { job: { officers } }, watch, `The keys are changed.${more}`)
     })

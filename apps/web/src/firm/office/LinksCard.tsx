@@ -14,6 +14,8 @@ import type { Books } from './books.ts'
 import { carryOut, JobState, useJob } from './job.tsx'
 import { Action, nameOf, People } from './People.tsx'
 
+export const VOIDS_LINKS = 'Every worker’s link that is not claimed must be made and sent again.'
+
 const UNKNOWN =
   'made with other words, or on the command line. Sign in again and give those words, or make new ones.'
 

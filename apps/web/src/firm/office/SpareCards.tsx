@@ -10,6 +10,7 @@ import { Card, Failure } from '../../ui/parts.tsx'
 import { refuseSample } from '../accounts.ts'
 import { asSigner, newReader } from '../client.ts'
 import type { Visit } from './books.ts'
+import { VOIDS_LINKS } from './LinksCard.tsx'
 
 const useSpares = (ask: Visit['ask']) => usePoll(() => ask('spares', null), 4 * POLL_MS, [ask])
 
@@ -107,7 +108,11 @@ export function TakeOverCard({ session, summary, ask }: Visit) {
   if (!officer) return null
   const takeOver = () =>
     task.start(async (_, signal) => {
-      if (!confirm(`Take the place of ${getAddress(officer)}? It can then do nothing more here.`))
+      if (
+        !confirm(
+          `Take the place of ${getAddress(officer)}? It can then do nothing more here. ${VOIDS_LINKS}`,
+        )
+      )
         return
       const reader = seat === 0 ? await newReader(session) : session
       await asSigner(session)('take_over', { reader: reader.address }, { signal })

@@ -89,7 +89,8 @@ function Welcome({ session }: { session: Session }) {
     <div class="on-screen">
       <Notice tone="good">
         This pay is now yours. Bookmark this page.
-        {worker && ` ${firm} knows you as ${worker}. If that is not you, tell them at once.`}
+        {worker &&
+          ` ${firm || 'Your employer'} knows you as ${worker}. If that is not you, tell them at once.`}
       </Notice>
     </div>
   )
