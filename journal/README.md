@@ -920,6 +920,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 
 | Entry | Date | Superseded? |
 |---|---|---|
+| [The ledger across regions](the-ledger-across-regions.md) | 2027-01-10 | |
 | [The ledger: durable, on time, and no slower with age](ledger.md) | 2027-01-04 | Its mirrors are superseded by [replicating-the-ledger](replicating-the-ledger.md) |
 | [A ledger that survives its leader](replicating-the-ledger.md) | 2027-01-04 | |
 | [Replicas that half fail](replicas-that-half-fail.md) | 2027-01-04 | |
@@ -1007,6 +1008,9 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [Shortening `make test`](shortening-make-test.md) | 2027-01-10 | |
 | [Payday in tokens, after the record was mended](payday-in-tokens-after-the-record-was-mended.md) | 2027-01-10 | |
 | [A national payday on tables](national-on-tables.md) | 2027-01-10 | |
+| [A national payday across regions](national-across-regions.md) | 2027-01-10 | |
+| [A national payday with faster nodes](national-with-faster-nodes.md) | 2027-01-10 | |
+| [A benchmark that keeps up](a-benchmark-that-keeps-up.md) | 2027-01-10 | |
 | [`payday-local` on tables, in turn with `45467612`](payday-on-tables-in-turn.md) | 2027-01-10 | |
 
 ## Checks and reviews

@@ -16,7 +16,7 @@ Each had 60 shared virtual machines with 380 cores and AVX-512 IFMA, and took 12
 All 4.3 million plaintexts of each were checked, but honest nodes' votes and shares were not recorded. The benchmark named itself a bottleneck in both, in its flood.
 The hosts differed, and several changes lie between the runs, so they show no change's gain by itself. `perf` sampled six machines for about five seconds each in the first.
 
-| Seconds, median / slowest 1% | The least possible | [`bca0601b`](../results/rehearsals/national-bca0601b.json) | [`e6b84b8e`](../results/national.json) | Limit |
+| Seconds, median / slowest 1% | The least possible | [`bca0601b`](../results/rehearsals/national-bca0601b.json) | [`e6b84b8e`](../results/rehearsals/national-e6b84b8e.json) | Limit |
 |---|---|---|---|---|
 | **Payslip** | 6.5 / 7.0 | 7.1 / **16.7** | 7.2 / **24.5** | 8 |
 | Its inclusion | 0.5 / 1.0 | 0.8 / 1.6 | 0.8 / 1.6 | 2 |
@@ -87,4 +87,4 @@ In the second, gateways stop reading, their gate has more turns, and a late read
 | Key nodes | Over half busy in the flood, about 40% of it recovering signatures | Check a batch of votes once for all gateways |
 | Gas | 33,000 of 118,000 is funding | [Pay on tables](pay-on-tables.md) lists what is left for small firms. |
 
-The samples of [the first run](../results/national-samples/bca0601b.jsonl.xz) and of [the second](../results/national-samples/e6b84b8e.jsonl.xz) are kept. `national-far` has not run.
+The samples of [the first run](../results/national-samples/bca0601b.jsonl.xz) and of [the second](../results/national-samples/e6b84b8e.jsonl.xz) are kept.

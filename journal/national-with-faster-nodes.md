@@ -8,3 +8,72 @@ They were written before each run.
 
 1. Operators now have a lane for statements and half the serial work, gateways and key nodes check signatures eight at a time, and a funding is one check. Does `national` hold? If not, which queue rises first now?
    Each role has been measured alone on one machine, which cannot hold all of them at this rate.
+
+## The run
+
+`50d036e6`, on the same layout as before: 60 shared virtual machines with 380 cores. **The pad was emulated by waiting.** It is [one run](../results/national.json), on other hosts and with many changes at once, so it shows no change's gain by itself.
+Its hosts took 6 to 9% of each role's time, where the last run's took 10 to 17%.
+
+**Payslips and statements held their limits. Old values, small firms and gas did not.** There was no violation, and the benchmark was no bottleneck.
+All 4.3 million plaintexts were checked. So were one in 16 of the votes of three honest operators, and of the shares of two key nodes.
+
+| Seconds, median / slowest 1% | The least possible | `e6b84b8e` | `50d036e6` | Limit |
+|---|---|---|---|---|
+| **Payslip** | 6.5 / 7.0 | 7.2 / **24.5** | 6.78 / 7.59 | 8 |
+| Its inclusion | 0.5 / 1.0 | 0.8 / 1.6 | 0.71 / 1.33 | 2 |
+| From finality to the worker | About 0 | 0.5 / 17.8 | 0.14 / 0.76 | |
+| In a small firm | 6.5 / 7.0 | 7.1 / **23.7** | 6.76 / **7.53** | 7.5 |
+| Statement | 6.5 / 7.0 | 37 / **225** | 6.84 / 7.94 | 15 |
+| Old value | About 0 | 0.7 / **231** | 0.09 / **1.99** | 1 |
+| Funded | | 52 / 345 | 14.7 / 34.5 | |
+| The whole job, whose last load is due at 341 | 348 | 535 | 349 | 401 |
+| Gas for a payment | | **118,000** | **109,000** | 90,000 |
+
+The least is `scenarios/ideal.py` on the same seed: one block, six for finality, and 960 slots that never idle. So payslips took 1.08 times their least.
+
+| The slowest 1%, due from | 0 to 90 | 120 | 150 | 180 | 210 | 240 to 330 |
+|---|---|---|---|---|---|---|
+| Payslips | 7.2 to 7.3 | 7.6 | 7.3 | 8.1 | 7.6 | 7.1 to 7.2 |
+| Statements | 7.2 to 7.4 | 8.2 | 7.5 | 8.5 | 8.0 | 7.1 to 7.3 |
+| Totals | 7.2 to 7.4 | 34 | 8.2 | 8.4 | 7.6 | 7.0 to 7.2 |
+| Old values | 0.2 to 0.3 | 0.6 | 0.6 | 4.3 | 2.6 | 0.2 to 0.3 |
+
+## Where the time went
+
+| On the clock | Half of the machines | 90% | The last |
+|---|---|---|---|
+| Employers' last transactions are in blocks | 300 | 302 | 342 |
+| **Honest operators have cleared the peak** | **220** | **221** | **244** |
+| They have computed everything | 342 | 342 | 342 |
+| Gateways hold no read, and readers have every answer | 348 | 348 | 348 |
+
+An operator has cleared the peak once its backlog stays under 100,000 operations. The last employer is a large firm that began late, and is on schedule.
+
+Percent of each role's processor time, until 341 s / from 120 to 260 s:
+
+| Role | Computing | Kernel | Disk | Taken by the host | Waiting | For what |
+|---|---|---|---|---|---|---|
+| Ledger | 5 / 7 | 5 / 7 | 0 | 7 / 9 | 83 / 78 | Transactions |
+| Mirrors | 10 / 14 | 8 / 11 | 0 | 6 / 7 | 76 / 69 | Blocks and calls |
+| Operators | 14 / 21 | 7 / 10 | 0 | 6 / 9 | 73 / 61 | The pad: all slots were busy from 120 to 220 s |
+| Key nodes | 21 / 34 | 9 / 12 | 0 | 7 / 8 | 63 / 46 | Gateways' batches |
+| Gateways | 16 / 24 | 16 / 23 | 0 | 8 / 11 | 60 / 42 | Reads, and finality |
+| The benchmark | 8 / 14 | 6 / 9 | 0 | 9 / 11 | 77 / 66 | Answers |
+
+## Why the last were last
+
+**Operators no longer have a tail.** The slowest was 2.06 million operations behind and the median 1.99, which is what the slots allow. Before, the slowest was twice as far behind as the median. Checkpoints still stood from about 115 to 195 s.
+
+**The slow old values were one slow machine.** They were due from 202 to 218 s: the large flood had begun, and most new values still had no checkpoint, so gateways sent votes with them, 88 MB a second each.
+The benchmark gives each reader three of the six gateways. Of those who knew the first three, none in a hundred waited over a second. Of the others, 31 to 45% did.
+The host of one of their gateways took 37% of it. Its readers' copies then filled the other two, which used 2.0 cores each where the first three used 1.4. At 220 s checkpoints had caught up, and the waits fell to 0.3 s.
+
+## What stands in the way
+
+| | The measurement | What to try |
+|---|---|---|
+| Old values, when a gateway is slow in a flood | The paragraph above | Fewer bytes for a value without a checkpoint; readers who know all gateways |
+| Small firms, by 0.03 s | They took 8.1 s around the same moment, and 7.6 in the peak | The same |
+| Gas | 27,000 of 109,000 is funding, and half of all firms have a handful of workers | [Pay on tables](pay-on-tables.md) lists what is left for small firms. |
+
+[The samples](../results/national-samples/50d036e6.jsonl.xz) are kept.
