@@ -11,7 +11,10 @@ from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
+from ledger import checksummed
+
 PATIENCE_S = 420
+WALLET = Path(__file__).resolve().parents[2] / "contracts/artifacts/Wallet.bin"
 RACE = re.compile("meanwhile|run it again|keeps changing", re.IGNORECASE)
 
 
@@ -82,6 +85,17 @@ class Desk:
 
     def person(self) -> str:
         return self.people(1)[0]
+
+    def wallets(self, count: int, ledger: str) -> list[str]:
+        """Contract wallets, each with a signer of its own. Call it before the faults begin."""
+        wallets = []
+        for signer in self.people(count):
+            key, code = (self.folder / self.keys[signer]).read_text().strip(), WALLET.read_text().strip() + signer[2:].zfill(64)
+            sent = subprocess.check_output(["cast", "send", "--json", "--rpc-url", ledger, "--private-key", key, "--create", code])
+            wallets.append(checksummed(json.loads(sent)["contractAddress"]))
+            self.keys[wallets[-1]] = f"{self.keys[signer]} --wallet {wallets[-1]}"
+        self.result(self.insist(f"fund {' '.join(wallets)}"))
+        return wallets
 
     def adopt(self, name: str) -> str:
         address: str = self.record["parties"][name].lower()

@@ -1,7 +1,7 @@
 """A year of one firm, in which every feature meets the others. Each figure is held against together_books.py."""
 
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any
@@ -24,6 +24,11 @@ class Firm:
         self.approver: str | None = None
         # What the employers' keys have had beside withholdings.
         self.taken_out = 0
+        # Whoever joins is one of these contract wallets, as long as they last.
+        self.wallets: list[str] = []
+
+    def people(self, count: int) -> list[str]:
+        return [self.wallets.pop() for _ in range(count)] if count <= len(self.wallets) else self.desk.people(count)
 
     def do(self, line: str, who: str | None = None, code: int = 0) -> Any:
         return self.desk.do(f"{line} --payroll {self.address}", who or self.employers[-1], code)
@@ -45,11 +50,11 @@ class Firm:
         self.address = self.desk.do(f"payroll create --name Acme --year {self.books.year} {rates} {money}", self.employers[0])["payroll"]
         self.deposit(self.cents(1_500_000, 2_000_000))
         if has_approver:
-            self.set_officers(self.employers[0], self.desk.person())
+            self.set_officers(self.employers[0], self.people(1)[0])
         self.hire(size)
 
     def hire(self, size: int) -> None:
-        keys = self.desk.people(size)
+        keys = self.people(size)
         new = [Worker(f"N{at}", key, key, self.cents(2000, 5000), self.cents(300, 600)) for at, key in enumerate(keys)]
         self.roster("Name,Wallet,Salary,limit", {it: f"Person {it.number},{it.key},{show(it.salary)},{show(it.limit)}" for it in new})
         self.books.staff += new
@@ -119,7 +124,7 @@ class Firm:
             self.do("collect", worker.key)
 
     def recover(self, worker: Worker) -> None:
-        spare = self.desk.person()
+        [spare] = self.people(1)
         self.do(f"recovery set {spare}", worker.key)
         self.do(f"recovery use {worker.key}", spare)
         worker.key = spare
@@ -218,11 +223,11 @@ class Firm:
         at_once(partial(self.pay, april, f"{year}-04-30"), partial(self.collect, bo), partial(self.spend, cy))
         self.check()
 
-        new = self.desk.person()
+        [new] = self.people(1)
         self.roster("Wallet", {di: new})
         di.is_employed = False
         self.books.staff.append(Worker(di.number, new, new, di.salary, di.limit))
-        self.set_officers(self.desk.person(), self.approver)
+        self.set_officers(self.people(1)[0], self.approver)
         self.advance(ann)
         self.pay(f"{april} --off-cycle spot", f"{year}-05-03", [ann, bo, cy])
         self.pay(may, f"{year}-07-01", is_itemised=True)
@@ -243,8 +248,9 @@ class Firm:
         self.pay(december, f"{year + 1}-01-07")
 
 
-def new_firm(desk: Desk, seed: str, size: int, has_approver: bool, has_token: bool) -> None:
+def new_firm(desk: Desk, seed: str, size: int, has_approver: bool, has_token: bool, wallets: Sequence[str] = ()) -> None:
     firm = Firm(desk, seed, desk.person(), desk.person(), 2027, has_token)
+    firm.wallets = list(wallets)
     firm.found(size, has_approver)
     firm.pay("--period 2027-01", "2027-01-29")
     deposit = partial(firm.deposit, firm.cents(1, 999)) if has_token else lambda: None
