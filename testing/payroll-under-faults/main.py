@@ -126,6 +126,7 @@ def play(options, root, record):
             call["outcome"] = ["reverted", "ran"][int(receipt["status"], 16)] if receipt else "dropped"
         for firm in office.firms:
             entry = {"address": firm.address, "founded_as": firm.founded_as or firm.address, "employer": firm.employers[0]}
+            entry["is_new"] = firm.is_new
             record["firms"].append({**entry, "events": firm.final_events(url, last)})
         if has_token:
             record["arrivals"] = token_ledger.arrivals(url, office.token, last)
