@@ -22,6 +22,7 @@ from faults import Faults
 from ledger import Witness
 from main import start_all
 from network import Network, answers
+from together_bureau import bureau_firm
 from together_desk import Desk
 from together_story import frozen_firm, new_firm
 
@@ -92,7 +93,7 @@ def play(options: argparse.Namespace, root: Path, record: dict[str, Any]) -> Non
 
     shape = ["--operators", options.operators, "--key-nodes", options.key_nodes, "--block-ms", 250, "--pad-scale", 0.02]
     # With liars, one loses its seat and the others go on lying.
-    spares = 1 if options.frozen or options.liars else 2
+    spares = 1 if options.frozen or options.liars or options.operators < 7 else 2
     network = Network(os.environ["VEILPAY_BIN"], root, [*([] if options.frozen else shape), "--spares", spares], mishaps)
     network.dir, network.file = root / ".veilpay", root / ".veilpay/network.toml"
     desk = Desk(network.program, root, record, now, 0 if options.no_faults else 0.15)
@@ -106,6 +107,9 @@ def play(options: argparse.Namespace, root: Path, record: dict[str, Any]) -> Non
         frozen = json.loads(FROZEN.with_suffix(".json").read_text())
         record["parties"] = frozen["parties"]
         stories[2] = partial(frozen_firm, desk, f"{seed}/frozen", frozen["firms"]["boss"])
+    if options.bureau:
+        sizes = [options.largest, *random.Random(seed).choices(range(7, 16), k=options.bureau)]
+        stories = [partial(bureau_firm, desk, f"{seed}/{at}", size, at) for at, size in enumerate(sizes)]
     strands, liars = [], list[Any]()
 
     def prepare(nodes: list[Any]) -> None:
@@ -156,6 +160,8 @@ def main() -> bool:
     parser.add_argument("--frozen", action="store_true", help="upgrade a network of 45467612, and go on with one of its firms")
     parser.add_argument("--liars", action="store_true", help="as many operators and key nodes lie as may; needs veilpay-lab beside the program")
     parser.add_argument("--wallets", action="store_true", help="the firm with an approver has contract wallets for it, its staff and its next employer")
+    parser.add_argument("--bureau", type=int, metavar="FIRMS", help="instead, take so many small firms and a large one from HR exports to a quarter")
+    parser.add_argument("--largest", type=int, default=1000, help="the staff of that large one")
     parser.add_argument("--no-faults", action="store_true", help="a control")
     parser.add_argument("--operators", type=int, default=7)
     parser.add_argument("--key-nodes", type=int, default=7)

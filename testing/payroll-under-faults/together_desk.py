@@ -4,6 +4,7 @@ import itertools
 import json
 import random
 import re
+import shlex
 import subprocess
 import time
 from collections.abc import Callable
@@ -35,7 +36,7 @@ class Desk:
         self.dice, self.numbers, self.keys = random.Random(record["seed"]), itertools.count(), dict[str, str]()
 
     def run(self, line: str, may_kill: bool = False) -> dict[str, Any]:
-        command, start = [self.program, *line.split(), "--json"], self.now()
+        command, start = [self.program, *shlex.split(line), "--json"], self.now()
         limit_s = self.dice.uniform(0.1, 5) if may_kill and self.dice.random() < self.kills else PATIENCE_S
         try:
             done = subprocess.run(command, cwd=self.folder, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=limit_s)
@@ -76,11 +77,12 @@ class Desk:
             self.result(self.insist(f"{approve} --sign {self.result(self.insist(approve))['id']}"))
         return self.result(errand)
 
-    def people(self, count: int) -> list[str]:
+    def people(self, count: int, has_gas: bool = True) -> list[str]:
         files = [f"{next(self.numbers)}.key" for _ in range(count)]
         keys = {subprocess.check_output([self.program, "keygen", it, "--address"], cwd=self.folder, text=True).strip(): it for it in files}
         self.keys.update(keys)
-        self.result(self.insist(f"fund {' '.join(keys)}"))
+        if keys and has_gas:
+            self.result(self.insist(f"fund {' '.join(keys)}"))
         return list(keys)
 
     def person(self) -> str:

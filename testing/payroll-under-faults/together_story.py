@@ -10,6 +10,7 @@ from together_books import CENT, DOLLAR, RATES, TAKEN, TOTALS, Books, Lines, Pay
 from together_desk import Desk, micros
 
 WATCHED = 4
+PAGES = "https://pay.example"
 
 
 def at_once(*tasks: Callable[[], Any]) -> None:
@@ -18,6 +19,9 @@ def at_once(*tasks: Callable[[], Any]) -> None:
 
 
 class Firm:
+    # How it answers a pay review's Checks.
+    consent = "--yes"
+
     def __init__(self, desk: Desk, seed: str, employer: str, tax_office: str, year: int, has_token: bool = True) -> None:
         self.desk, self.dice, self.books, self.has_token = desk, random.Random(seed), Books(year), has_token
         self.employers, self.tax_office, self.address = [employer], tax_office, ""
@@ -50,14 +54,36 @@ class Firm:
         self.address = self.desk.do(f"payroll create --name Acme --year {self.books.year} {rates} {money}", self.employers[0])["payroll"]
         self.deposit(self.cents(1_500_000, 2_000_000))
         if has_approver:
-            self.set_officers(self.employers[0], self.people(1)[0])
+            self.set_officers(self.employers[0], self.wallets.pop() if self.wallets else self.desk.person())
         self.hire(size)
 
     def hire(self, size: int) -> None:
-        keys = self.people(size)
+        """Two in three have no address, and no key until they claim."""
+        own = iter(self.people(size // 3))
+        keys = [next(own) if at % 3 == 2 else "" for at in range(size)]
         new = [Worker(f"N{at}", key, key, self.cents(2000, 5000), self.cents(300, 600)) for at, key in enumerate(keys)]
         self.roster("Name,Wallet,Salary,limit", {it: f"Person {it.number},{it.key},{show(it.salary)},{show(it.limit)}" for it in new})
         self.books.staff += new
+        self.learn_accounts()
+
+    def links(self) -> dict[str, Any]:
+        """Those that are not claimed, by staff number."""
+        return {it["staff_number"]: it for it in self.do(f"payroll links --pages {PAGES}")}
+
+    def learn_accounts(self) -> None:
+        links = self.links()
+        self.desk.compare(f"the open links of {self.address}", sorted(links), sorted(it.number for it in self.books.staff if not it.key))
+        for it in self.books.staff:
+            it.account = it.account or links[it.number]["address"]
+
+    def claim(self, *workers: Worker) -> None:
+        links, waiting = self.links(), [it for it in workers if not it.key]
+        for it, key in zip(waiting, self.people(len(waiting)), strict=True):
+            it.key = key
+        at_once(*(partial(self.desk.do, f"claim {links[it.number]['link']}", it.key) for it in waiting))
+
+    def watched(self) -> list[Worker]:
+        return [*self.books.staff[:WATCHED], self.books.staff[-1]]
 
     def set_officers(self, employer: str, approver: str | None) -> None:
         officers = f"--employer {employer}" + (f" --approver {approver}" if approver else "")
@@ -93,7 +119,7 @@ class Firm:
             bonuses = {it: self.cents(1, 400) for it in staff}
             file = self.file("bonus", {it: show(bonus) for it, bonus in bonuses.items()})
             lines = {it: regular(bonuses[it] + it.salary * is_ordinary) for it in staff}
-        self.change(f"payroll pay {file} {payday} --pay-date {date} --yes" + " --hold" * is_held)
+        self.change(f"payroll pay {file} {payday} --pay-date {date} {self.consent}" + " --hold" * is_held)
         for it in staff:
             self.books.pay(it, payday, date, lines[it], is_ordinary or is_itemised)
         if not is_held:
@@ -150,9 +176,8 @@ class Firm:
         self.expect(f"payroll totals {payday}", who, amounts=figures(total(parts), TOTALS), workers_paid=len(parts))
 
     def check(self) -> None:
-        watched = [*self.books.staff[:WATCHED], self.books.staff[-1]]
         at_once(
-            *(partial(self.check_worker, it) for it in watched),
+            *(partial(self.check_worker, it) for it in self.watched()),
             partial(self.check_totals, self.books.payments[-1].payday),
             partial(self.expect, "payroll treasury", treasury=self.books.treasury()),
         )
@@ -189,7 +214,7 @@ class Firm:
 
     def close(self, unlisted: int = 0) -> None:
         """Reads everything again, and takes the watched workers' money out."""
-        watched = self.books.staff[:WATCHED]
+        watched = list(dict.fromkeys(self.watched()))
         at_once(
             *(partial(self.check_payslip, it) for it in self.books.payments if it.worker in watched),
             *(partial(self.check_statements, year) for year in {it.year for it in self.books.payments}),
@@ -252,7 +277,9 @@ def new_firm(desk: Desk, seed: str, size: int, has_approver: bool, has_token: bo
     firm = Firm(desk, seed, desk.person(), desk.person(), 2027, has_token)
     firm.wallets = list(wallets)
     firm.found(size, has_approver)
-    firm.pay("--period 2027-01", "2027-01-29")
+    firm.claim(firm.books.staff[1])
+    at_once(partial(firm.pay, "--period 2027-01", "2027-01-29"), partial(firm.claim, firm.books.staff[3]))
+    firm.claim(*firm.watched())
     deposit = partial(firm.deposit, firm.cents(1, 999)) if has_token else lambda: None
     at_once(partial(firm.pay, "--period 2027-02", "2027-02-26"), deposit, partial(firm.spend, firm.books.staff[0]))
     firm.check()
@@ -286,6 +313,7 @@ def frozen_firm(desk: Desk, seed: str, address: str) -> None:
     firm.check()
     firm.hire(2)
     firm.pay("--period 2025-02 --off-cycle welcome", "2025-03-01", books.staff[3:])
+    firm.claim(*books.staff)
     firm.go_on(2025)
     # The history lacks what the earlier release deposited and paid out, and says so.
     firm.close(unlisted=99_000 * DOLLAR)
