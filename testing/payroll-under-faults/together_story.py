@@ -235,17 +235,21 @@ class Firm:
         raised = {it: it.salary + self.cents(100, 500) for it in (ann, cy)}
         self.roster("Salary,Effective Date", {it: f"{show(salary)},{year}-04-01" for it, salary in raised.items()})
         at_once(partial(self.advance, ann), partial(self.advance, bo))
-        self.pay(march, f"{year}-04-02", is_held=True)
+        self.pay(march, f"{year}-04-02", [it for it in self.working() if it is not cy], is_held=True)
         at_once(partial(self.collect, ann), partial(self.spend, bo))
         self.reverse(ann, march)
         self.pay(march, f"{year}-04-02", [ann], is_itemised=True, is_held=True)
         self.check()
         self.release()
         self.recover(bo)
+        cys_former_salary = cy.salary
         for it, salary in raised.items():
             it.salary = salary
         self.advance(bo)
         at_once(partial(self.pay, april, f"{year}-04-30"), partial(self.collect, bo), partial(self.spend, cy))
+        cy.salary = cys_former_salary
+        self.pay(march, f"{year}-04-02", [cy])
+        cy.salary = raised[cy]
         self.check()
 
         [new] = self.people(1)
