@@ -29,7 +29,7 @@ class MovingFirm(TokenFirm):
         self.address = self.founded_as = (self.as_released("create", **PeriodFirm.founding(self)) or {})["payroll"]
         self.deposits = [{"cents": self.choices.randint(1, self.largest_deposit), "reference": "the first", "restart": False}]
         self.terms = self.new_terms(self.workers[1:])
-        assert self.as_released("fund", **self.deposits[0]) and self.as_released("hire", terms=self.terms)
+        assert self.as_released("fund", **self.deposits[0]) and self.as_released("hire", terms=dict(self.terms))
         assert self.as_released("pay", **self.new_old_run())
         assert self.office.as_released(self, self.workers[1], "advance", cents=1_000, reference="before")
         if self.index % 2:
