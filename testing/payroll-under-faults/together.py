@@ -18,6 +18,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+from buckets import give_buckets, harm_buckets
 from faults import Faults
 from ledger import Witness
 from main import start_all
@@ -118,6 +119,7 @@ def play(options: argparse.Namespace, root: Path, record: dict[str, Any]) -> Non
             members = [it for it in network.of(role) if role == "keynode" or it.url in founders]
             liars.extend(random.Random(seed).sample(members, (len(members) - 1) // 3))
         put_liars_before(liars, network, record)
+        give_buckets(network.of("operator") if options.buckets else [])
 
     try:
         network.up()
@@ -129,7 +131,7 @@ def play(options: argparse.Namespace, root: Path, record: dict[str, Any]) -> Non
         on_operators, on_key_nodes, *others, _on_links = faults.strands([])
         firms = start_all(stories, mishaps)
         if not options.no_faults:
-            strands = start_all(others, mishaps)
+            strands = start_all([*others, *[partial(harm_buckets, faults, random.Random(f"{seed}/buckets"))] * options.buckets], mishaps)
             if options.liars:
                 unseat_liar(desk, founders, {it.url for it in liars})
             else:
@@ -144,6 +146,8 @@ def play(options: argparse.Namespace, root: Path, record: dict[str, Any]) -> Non
             thread.join()
         for node in network.nodes:
             node.check_alive()
+        if options.buckets and not options.no_faults:
+            desk.compare("a harmed bucket that held something", any("objects" in it for it in record["faults"]), True)
         if options.then:
             subprocess.run([*options.then.split(), network.file], check=False)
     finally:
@@ -162,6 +166,7 @@ def main() -> bool:
     parser.add_argument("--wallets", action="store_true", help="the firm with an approver has contract wallets for it, its staff and its next employer")
     parser.add_argument("--bureau", type=int, metavar="FIRMS", help="instead, take so many small firms and a large one from HR exports to a quarter")
     parser.add_argument("--largest", type=int, default=1000, help="the staff of that large one")
+    parser.add_argument("--buckets", action="store_true", help="operators keep a megabyte on their disks, and their buckets fail")
     parser.add_argument("--no-faults", action="store_true", help="a control")
     parser.add_argument("--operators", type=int, default=7)
     parser.add_argument("--key-nodes", type=int, default=7)
