@@ -102,6 +102,13 @@ class Client(Firm):
         self.books.staff.append(Worker(worker.number, "", "", worker.salary))
         self.learn_accounts()
 
+    def hand_over(self, waiting: Worker) -> None:
+        """The former employer knows every open link."""
+        old, former = self.links()[waiting.number]["link"], self.employers[-1]
+        self.set_officers(self.desk.person(), self.approver)
+        self.desk.compare("a link of the former employer's", self.try_link(old, former), 4)
+        self.change("payroll new-link --unclaimed")
+
     def march_roster(self, raised: Worker, leaver: Worker) -> None:
         raised.salary += self.cents(100, 400)
         self.books.staff.append(self.newcomer(len(self.books.staff) + 1))
@@ -140,6 +147,8 @@ def bureau_firm(desk: Desk, seed: str, size: int, at: int) -> None:
     firm.march_roster(replaced, leaver)
     firm.start_over(robbed)
     firm.pay("--period 2027-03", "2027-03-31")
+    if at % 2:
+        firm.hand_over(leaver)
     firm.claim(leaver, *firm.books.staff[-2:])
     firm.check_quarter()
     firm.close()
