@@ -98,9 +98,10 @@ def play(options: argparse.Namespace, root: Path, record: dict[str, Any]) -> Non
     network = Network(os.environ["VEILPAY_BIN"], root, [*([] if options.frozen else shape), "--spares", spares], mishaps)
     network.dir, network.file = root / ".veilpay", root / ".veilpay/network.toml"
     desk = Desk(network.program, root, record, now, 0 if options.no_faults else 0.15)
+    wallets: list[str] = []
     stories: list[Callable[[], None]] = [
         partial(new_firm, desk, f"{seed}/large", 27, False, True),
-        partial(new_firm, desk, f"{seed}/approver", 5, True, True),
+        partial(new_firm, desk, f"{seed}/approver", 5, True, True, wallets),
         partial(new_firm, desk, f"{seed}/books", 5, False, False),
     ]
     if options.frozen:
@@ -126,7 +127,7 @@ def play(options: argparse.Namespace, root: Path, record: dict[str, Any]) -> Non
         founders, _ = seated(desk)
         network.take_over(prepare)
         if options.wallets:
-            stories[1] = partial(stories[1], desk.wallets(9, network.of("ledger")[0].url))
+            wallets.extend(desk.wallets(9, network.of("ledger")[0].url))
         faults = Faults(network, Witness(network.of("ledger"), [], now), record, now, calm)
         on_operators, on_key_nodes, *others, _on_links = faults.strands([])
         firms = start_all(stories, mishaps)

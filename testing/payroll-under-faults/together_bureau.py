@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any
 
-from together_books import TOTALS, Worker, figures, show, total
+from together_books import TOTALS, Worker, figures, total
 from together_desk import Desk
 from together_story import Firm, at_once
 
