@@ -16,9 +16,10 @@ But nearly every read of a flood is a new reader's, whose permit is recovered at
 | Recover eight signatures at once, with IFMA | About 12 µs each. No format and no argument changes. | Built |
 | The gateway brings the key, and key nodes verify a batch in one sum | Half of libsecp256k1's multiplications, computed. It has no such call, and one bad signature makes a batch start over. | Lost |
 | Tables for known keys | Readers' keys are not known. | Lost |
-| Each operator signs one tree for all gateways in a tick | It saves about 1% of a core, computed. Operators' trees would no longer be alike, so their paths could not be shared. | Lost |
+| Each operator signs one tree for all gateways in a tick | It saves about 1% of a core, computed. Paths grow longer. | Lost |
 | A MAC from each operator to each key node | A gateway cannot check it, so six liars could force the signatures on every read. | Lost |
-| Each signature once in a batch, and each path once in a read | 4.3 KB (computed) to 0.8 for an old value by votes | Built |
+| Each signature once in a batch, and each path once in a read | 0.8 KB for an old value by votes, if operators sign the same tree. **In a national run they never did,** and a gateway still sent 33 KB for such a read. | Replaced |
+| Each signature and each sibling once in a batch | 3.7 KB alone, and 1.3 in a batch of 32, whatever the trees. Writing it takes a gateway 4 µs for each key node. Not yet run at scale. | Built |
 | No lists of votes for key nodes, so gateways bring those of payslips too | 530 lines fewer, and no [buried vote](bugs/buried-vote.md). But a gateway would send 25 KB for a payslip and not 5, computed. | Lost |
 
 The recovery uses complete formulas, which take a third more multiplications for a doubling than libsecp256k1's, so that no chosen signature can meet a special case. Its tests hold it against libsecp256k1 on random bytes, on the edges of each range, and on sums whose terms are equal or cancel.
@@ -34,10 +35,12 @@ Microseconds of one key node's processor for a read, by `keynode-costs`, in batc
 |---|---|---|---|
 | Payslip | 116 | **83** | 62 |
 | Old value by its path | 119 | **86** | 66 |
-| Old value by votes | 131 | **90** | 66 |
+| Old value by votes, on trees that are alike | 131 | **90** | 66 |
 | Statement by votes | 610 | **596** | 555 |
 
 **The size of a batch matters more.** An old value takes 286, 203, 127, 89 and 86 µs in batches of 1, 2, 4, 8 and 32. A quarter of `payday-local`'s flood, on four overloaded cores, brought about five at a time, and its key nodes' time fell by only a tenth in one run of each build.
+
+In [the next national run](national-with-faster-nodes.md), a key node took about 100 µs for an ask, and 1.5 to 1.8 cores in the flood. It had taken 264 in a run across regions before this and the gateways' larger batches, on other hosts.
 
 ## The roofline
 

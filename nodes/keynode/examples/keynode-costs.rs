@@ -30,8 +30,7 @@ const STATEMENT: &[(u8, bool)] = [[(5, false); 7], [(4, true); 7]].as_flattened(
 enum Evidence {
     Listed,
     Path,
-    /// Whether all operators sign the same trees, as they do of values that were computed before they were wanted.
-    Votes(bool),
+    Votes,
 }
 
 struct Rig {
@@ -57,11 +56,13 @@ impl Rig {
         permit.sign(&self.network, &reader)
     }
 
-    /// Of each of a quorum.
-    fn sign(&self, votes: &[Vote], is_alike: bool) -> Vec<SignedVotes> {
+    /// Of each of a quorum. Operators sort their votes, and no two sign quite the same.
+    fn sign(&self, votes: &[Vote]) -> Vec<SignedVotes> {
         let sign = |(seat, operator)| {
-            let own = Vote { digest: Digest::of(&[seat]), ..votes[0] };
-            SignedVotes::sign(&self.network, operator, [votes, &[own][..usize::from(!is_alike)]].concat())
+            let own = (0..seat).map(|_| Vote { handle: handle(&PAYSLIP[0]), ..votes[0] });
+            let mut votes = Vec::from_iter(own.chain(votes.iter().copied()));
+            votes.sort_by_key(|vote| vote.handle);
+            SignedVotes::sign(&self.network, operator, votes)
         };
         (0..14).zip(&self.operators).map(sign).collect()
     }
@@ -74,18 +75,19 @@ impl Rig {
         let digests = Vec::from_iter(ciphertexts.iter().map(|it| Digest::of(it)));
         let reads = Vec::from_iter((0..READS).map(|_| Read::new(shapes.iter().map(handle).collect())));
         let votes = Vec::from_iter(reads.iter().map(|it| Vote::on_list(&it.handles, &digests)));
-        let is_alike = !matches!(evidence, Evidence::Votes(false));
-        let signed = Vec::from_iter(votes.chunks(VOTES_SIGNED).map(|votes| self.sign(votes, is_alike)));
+        let signed = Vec::from_iter(votes.chunks(VOTES_SIGNED).map(|votes| self.sign(votes)));
 
         let (mut events, mut asks) = (Vec::new(), Vec::new());
         for (at, read) in reads.into_iter().enumerate() {
             let path = CheckpointPath { batch: BatchId(at as u64), path: vec![1; PATH_BYTES].into() };
             events.extend(path.root(votes[at]).map(|root| Event::Recorded { batch: path.batch, root }));
-            let proofs = signed[at / VOTES_SIGNED].iter().map(|it| it.proof(at % VOTES_SIGNED));
+            let proofs = signed[at / VOTES_SIGNED]
+                .iter()
+                .map(|it| it.proof(it.votes.partition_point(|vote| vote.handle < votes[at].handle)));
             let evidence = match evidence {
                 Evidence::Listed => Acceptance::Listed,
                 Evidence::Path => Acceptance::Checkpoints(vec![path]),
-                Evidence::Votes(_) => Acceptance::Votes(proofs.collect()),
+                Evidence::Votes => Acceptance::Votes(proofs.collect()),
             };
             let (permit, grantor) = (self.permit(), Grantor { account: Address::ZERO, has_quota: true });
             let grant =
@@ -110,14 +112,18 @@ impl Rig {
             println!("{name}: {:.1} us for its 14 listed votes", each_us(thread_cpu_time() - before));
         }
         for size in [1, 2, 4, 8, 32] {
-            let batch = |asks: &[ShareAsk]| wire::encode(&AskShares::new(Class::Covered, 1, asks.to_vec()));
-            let batches = Vec::from_iter(asks.chunks(size).map(batch));
+            let calls = Vec::from_iter(
+                asks.chunks(size).map(|asks| AskShares::new(Class::Covered, 1, asks.to_vec())),
+            );
+            let before = thread_cpu_time();
+            let batches = Vec::from_iter(calls.iter().map(wire::encode));
+            let encoding = each_us(thread_cpu_time() - before);
             let runs = [(); 5].map(|()| self.answer_twice(&batches, &mut judge, &tally));
             let [new, known] =
                 [0, 1].map(|pass| each_us(runs.iter().map(|it| it[pass]).min().unwrap_or_default()));
             let bytes = batches.iter().map(Vec::len).sum::<usize>() / READS;
             println!(
-                "{name}, {size:>2} in a batch: {new:6.1} us, or {known:6.1} if its signatures are known; {bytes} bytes"
+                "{name}, {size:>2} in a batch: {new:6.1} us, or {known:6.1} if its signatures are known; {bytes} bytes, written in {encoding:.1} us"
             );
         }
     }
@@ -158,8 +164,8 @@ fn main() {
     let kinds = [
         ("payslip", PAYSLIP, Evidence::Listed),
         ("old value by path", PAYSLIP, Evidence::Path),
-        ("old value by votes", PAYSLIP, Evidence::Votes(true)),
-        ("statement by votes", STATEMENT, Evidence::Votes(false)),
+        ("old value by votes", PAYSLIP, Evidence::Votes),
+        ("statement by votes", STATEMENT, Evidence::Votes),
     ];
     for (name, shapes, evidence) in kinds.into_iter().filter(|it| it.0.contains(&word)) {
         rig.measure(name, shapes, evidence);

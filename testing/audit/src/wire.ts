@@ -141,37 +141,35 @@ const evidence = oneOf({
 const values = struct({ ciphertexts: list(bytes), evidence })
 export type Values = ReturnType<typeof values.read>
 
-/** A batch may have each signature once, and each of a read's paths. The audit writes them all out. */
+/** A batch may have each of its votes' signatures and siblings once. The audit writes them all out. */
 const packedBatch = struct({
   class: named<string>('awaited', 'covered', 'best_effort'),
   block: number,
   signatures: list(bytes),
+  siblings: bytes,
   asks: list(
     struct({
       warrant,
       ciphertexts: list(bytes),
       evidence: oneOf({
         whole: evidence,
-        packed: struct({
-          paths: list(bytes),
-          votes: list(struct({ path: number, signature: number })),
-        }),
+        packed: list(struct({ path: list(number), signature: number })),
       }),
     }),
   ),
   accusations: list(struct({ handles, values, voted: bytes, proof: voteProof })),
 })
-type Batch = Omit<ReturnType<typeof packedBatch.read>, 'signatures' | 'asks'> & {
+type Batch = Omit<ReturnType<typeof packedBatch.read>, 'signatures' | 'siblings' | 'asks'> & {
   asks: { warrant: Warrant; values: Values }[]
 }
 
 const batch = mapped(
   packedBatch,
-  ({ signatures, asks, ...rest }): Batch => ({
+  ({ signatures, siblings, asks, ...rest }): Batch => ({
     ...rest,
     asks: asks.map(({ warrant, ciphertexts, evidence: { whole, packed } }) => {
-      const votes = packed?.votes.map(({ path, signature }) => ({
-        path: must(packed.paths[path]),
+      const votes = packed?.map(({ path, signature }) => ({
+        path: `0x${path.map((at) => siblings.slice(2 + 64 * at, 66 + 64 * at)).join('')}` as const,
         signature: must(signatures[signature]),
       }))
       return { warrant, values: { ciphertexts, evidence: whole ?? { votes: must(votes) } } }
@@ -180,6 +178,7 @@ const batch = mapped(
   ({ asks, ...rest }) => ({
     ...rest,
     signatures: [],
+    siblings: '0x' as const,
     asks: asks.map(({ warrant, values: { ciphertexts, evidence } }) => ({
       warrant,
       ciphertexts,
