@@ -1,6 +1,7 @@
 //! The store as a whole. In tests its files are small, so that a short history has many of each kind.
 
 mod buckets;
+mod packing;
 mod s3_server;
 
 use std::{
