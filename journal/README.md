@@ -895,6 +895,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 
 | Entry | Date | Superseded? |
 |---|---|---|
+| [An operator on half a machine](an-operator-on-half-a-machine.md) | 2027-01-10 | |
 | [What lanes cost, and who waits after a standstill](what-lanes-cost.md) | 2027-01-08 | |
 | [Long totals wait behind statements](long-totals.md) | 2027-01-08 | They pass much newer ones since [what-lanes-cost](what-lanes-cost.md) |
 | [Operators on shared machines, and why checkpoints lag](operators-on-shared-machines.md) | 2027-01-08 | |

@@ -18,6 +18,6 @@
 | 30 | 149 | 13.4 s |
 
 The slots are never idle in such a rush, so each second that goes to a checkpoint is taken from a payslip. That would break R18, and the order stays.
-A checkpoint for part of a block needs another `Checkpoints` contract, which the executor names for good.
+`Checkpoints` is a proxy now, but [a checkpoint for each table would gain little](../an-operator-on-half-a-machine.md#checkpoints-of-a-table).
 
 **Test.** `checkpoints_keep_within_a_minute_of_a_rush_that_is_a_tenth_too_much` is expected to fail.
