@@ -160,9 +160,10 @@ impl Party {
                         limit,
                     });
                 }
+                let head = self.client.rpc().header(Tag::Head).await?.number;
                 for some in hires.chunks(HIRES_PER_CALL) {
                     let call =
-                        Payroll::hireCall { checkedNetRate: 0, rehireUpTo: u64::MAX, hires: some.to_vec() };
+                        Payroll::hireCall { checkedNetRate: 0, rehireUpTo: head, hires: some.to_vec() };
                     self.send(Tx::call(self.firm, &call)).await?;
                 }
                 return Ok(());
