@@ -21,6 +21,8 @@ Both [national runs on tables](national-on-tables.md) named the benchmark as a b
 |---|---|
 | One limit of 64 calls to the ledger | Split: strangers and employers now have their own. In a `storm` on three cores, 223 of 240 fundings never ended, while thousands of strangers checked their denials. That this was the cause is a guess: 240 overlapping fundings without strangers all ended. |
 | A window that held calls back from a slow gateway | It was new in the client, and 100,000 separate readers would have paced each other by it. Real ones cannot, so the defence moved to the gateway. |
+| The final block that a permit names | Renewed every ten minutes. It must be under two hours old, so near the end of `payday-full` all waiting readers would have been refused together. That was found by reading. |
+| Three of the six gateways, for each shard | Kept, though real readers would know all. It [may have cost old values their limit](national-with-faster-nodes.md#why-the-last-were-last), and a workload is not changed after a miss. |
 | Sockets to the gateways | Kept, since a flood's 100,000 waiting readers would need 300,000 files on each machine. Payslips do not share the flood's. Cold readers, who have their own, took 0.2 s longer at the median and 0.4 at p99, most of it to find their payment. A layout's `own_connections` gives everyone their own. |
 
 ## Recording honest nodes

@@ -9,12 +9,13 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{runtime::Handle, time::sleep};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use veilpay_adversary::{DirectProbe, RigAsks};
-use veilpay_chain::{Pending, Rpc, Sender, Status, Tx, Watcher};
+use veilpay_chain::{Pending, Rpc, Sender, Status, Tag, Tx, Watcher};
 use veilpay_checker::Recorder;
 use veilpay_client::{Client, Threads, Verifiers};
 use veilpay_node::usage::Usage;
@@ -28,6 +29,7 @@ use crate::{
 };
 
 const RESEND_PAUSE: Duration = Duration::from_millis(200);
+const REFRESH_EVERY: Duration = Duration::from_secs(600);
 const ERRORS_KEPT: usize = 20;
 
 /// Whether people share their connections to the gateways.
@@ -154,6 +156,17 @@ impl LoadContext {
         self.time_queue("flood", on_runtime(self.flood.handle.clone()));
         self.time_queue("verifiers", |job| Verifiers::global().run(job));
         self.time_queue("bulk_verifiers", move |job| bulk_verifiers.run(job));
+        self.spawn_service(self.clone().keep_final_block_fresh());
+    }
+
+    /// A permit names the final block that its client knows, which must be under two hours old. People who have just
+    /// arrived know a recent one.
+    async fn keep_final_block_fresh(self: Arc<Self>) -> Result<()> {
+        let clients = [&self.client, &self.employers_client, &self.strangers_client, &self.flood.client];
+        loop {
+            sleep(REFRESH_EVERY).await;
+            join_all(clients.map(|client| client.rpc().header(Tag::Finalized))).await;
+        }
     }
 
     /// Samples how long work waits in one of the benchmark's own queues, for as long as there is load.
