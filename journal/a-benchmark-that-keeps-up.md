@@ -19,7 +19,7 @@ Both [national runs on tables](national-on-tables.md) named the benchmark as a b
 
 | Shared | Verdict |
 |---|---|
-| One limit of 64 calls to the ledger | Split: strangers and employers now have their own. In a `storm` on three cores, 223 of 240 fundings never ended, while thousands of strangers checked their denials. That this was the cause is a guess: 240 overlapping fundings without strangers all ended. |
+| One limit of 64 calls to the ledger | Split: strangers and employers now have their own. In a `storm` on three cores, 223 of 240 fundings never ended, while thousands of strangers checked their denials. That this was the cause is a guess: 240 overlapping fundings without strangers all ended, and so did all of the same seed afterwards, but with faster nodes too. |
 | A window that held calls back from a slow gateway | It was new in the client, and 100,000 separate readers would have paced each other by it. Real ones cannot, so the defence moved to the gateway. |
 | The final block that a permit names | Renewed every ten minutes. It must be under two hours old, so near the end of `payday-full` all waiting readers would have been refused together. That was found by reading. |
 | Three of the six gateways, for each shard | Kept, though real readers would know all. It [may have cost old values their limit](national-with-faster-nodes.md#why-the-last-were-last), and a workload is not changed after a miss. |
