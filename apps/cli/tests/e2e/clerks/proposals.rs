@@ -73,9 +73,17 @@ async fn under_an_approver_no_spent_or_held_up_approval_is_taken_for_the_last_wo
     desk.write("pay.csv", format!("address,bonus\n{},0\n", desk.party("ann")));
     desk.both("pay pay.csv --period 2027-01").await;
     // Each asks for a new approval, although the file still holds the last.
-    for line in [&grant, &grant, &format!("sponsor {heir}"), &format!("sponsor {heir}")] {
+    let sponsor = format!("sponsor {heir}");
+    for line in [&grant, &grant, &sponsor] {
         desk.both(line).await;
     }
+    // A sponsor is done while it is named, and takes a new approval once another has been.
+    desk.boss(&format!("{sponsor} --proposal job.json")).await.succeeded();
+    let another = format!("payroll sponsor {cfo} --proposal another.json");
+    desk.run("boss", &another).await.failed(5, "waits for");
+    desk.run("cfo", &another).await.succeeded();
+    desk.run("boss", &another).await.succeeded();
+    desk.both(&sponsor).await;
 
     let hand_over =
         format!("officers --employer {heir} {}", desk.consent("heir", &format!("--employer {heir}")).await);
