@@ -27,7 +27,7 @@ The checks of an advance, a cover and a spend are single programs, which have no
 We suspected expiry and back-off. But `national` at `e6b84b8e` made exactly two public reads for each of its 25,000 runs, and gave none up. So nothing was tried again.
 The reads stood in the gateways' queues behind the flood, as the totals did, and landed together once those emptied. The last 70 s were about 200 advances, which cannot begin until their firm is funded.
 
-Each check went through those queues twice: its reader opens it, and then the gateway that takes the claim opens it again. One check halves a funding's requests, reads and claims. **The wait was not measured again under a flood.** Its floor stays 15 blocks, which are two waits for finality and the request's own block.
+Each check went through those queues twice: its reader opens it, and then the gateway that takes the claim opens it again. One check halves a funding's requests, reads and claims. At `50d036e6`, `national` drained in 8 s, and fundings that were due in its peak took 34 to 41 s, as the totals did. The gateways and operators had changed too, so that shows no gain of the one check by itself. A funding's floor stays 15 blocks, which are two waits for finality and the request's own block.
 
 Two ways to drop the second pass were not built. A claim of zero without a read is hedged to all three gateways for the whole wait. A claim beside the read holds about 110 KB of a gateway's allowance while it waits, and 25,000 would crowd out payslips (computed).
 
@@ -43,7 +43,7 @@ Two ways to drop the second pass were not built. A claim of zero without a read 
 | The first of each | 83,600; 356,600; 359,700 | 78,600; 329,200; 350,300 | |
 
 The gateway's request, which that test leaves out, is needed once for a run and no longer twice.
-A benchmark counts it. In one run each of `628a8a8e` and `584763e0`, 40 firms paid 1,000 workers once, with `national`'s exponent of sizes. A payment fell from 117,600 gas to 108,900, and its funding from 34,300 to 28,400. So **`national` will still miss its 90,000**. It has only first paydays, which also fill each firm's and each payee's slots.
+A benchmark counts it. In one run each of `628a8a8e` and `584763e0`, 40 firms paid 1,000 workers once, with `national`'s exponent of sizes. A payment fell from 117,600 gas to 108,900, and its funding from 34,300 to 28,400. **`national` then took 108,800 at `50d036e6`, and still misses its 90,000.** It has only first paydays, which also fill each firm's and each payee's slots.
 Fundings made 40 reads in place of 80, and on that calm network took 15.2 and 15.1 s at the slowest.
 
 One payday of five was traced by opcode, with anvil's `debug_traceCall` on the test's state. In thousands:
