@@ -188,7 +188,7 @@ impl Gateway {
         loop {
             let status = self.status();
             let is_cut_off = status.key_nodes_up < self.ctx.network.key_nodes.threshold;
-            self.ctx.set_lacking(is_cut_off.then_some("enough key nodes"));
+            self.ctx.set_lacking(is_cut_off.then_some("streams to enough key nodes"));
             gauge!("veilpay_gateway_finalized").set(status.finalized as f64);
             gauge!("veilpay_gateway_open_requests").set(status.open_requests as f64);
             gauge!("veilpay_gateway_waiting_callers").set(self.gate.waiting() as f64);
