@@ -15,7 +15,7 @@ We had thought that this needs a round trip and an hour of hashes at every node.
 - A key node that has just started asks its endpoint for a block when a permit names it, and for none twice.
 - Gateways check nothing. Once five key nodes say `Outdated`, the read has expired. The client checks that at its own endpoint, and signs again.
 
-The bundled ledger's hashes could be foreseen while it was idle, so each header now has 16 random bytes. On another ledger, the cure holds as far as nobody can foresee a hash.
+The bundled ledger's hashes could be foreseen while it was idle, so each header now has a random `parentBeaconBlockRoot`. On another ledger, the cure holds as far as nobody can foresee a hash.
 
 **Cost.** A permit has 34 bytes more. A key node that has no ledger at all cannot serve a permit that names a block which it never saw. A reader who has had no ledger for two hours cannot read old values, where it could before.
 A clock that is far ahead still waits for an idle chain's next block, since a permit still counts only in its last hour.

@@ -177,7 +177,7 @@ impl OpenBlock {
         self.header.transactions_root = ordered_root(&transactions);
         self.header.receipts_root = ordered_root(&receipts);
         // A permit dates itself by a block's hash, so nobody may foresee even an empty block's.
-        self.header.extra_data = [&self.header.extra_data[..], &rand::random::<[u8; 16]>()].concat().into();
+        self.header.parent_beacon_block_root = Some(rand::random::<[u8; 32]>().into());
         let mut block = Block::new(self.header, self.body, self.state);
         block.is_portable = !self.read_a_hash.into_inner();
         block
