@@ -13,12 +13,14 @@ use veilpay_protocol::{
     checkpoint::{InclusionProof, ManifestPage, Tree},
 };
 
-use crate::{Archive, CompleteBatch, Computed, Home, Listing, Place, Row};
+use crate::{Archive, CompleteBatch, Computed, Home, Listing, Place, Presence, Row};
 
 /// A clone is what a crash could leave.
 #[derive(Default)]
 pub struct MemoryArchive {
     pub rows: HashMap<Handle, Row>,
+    /// Packed values that have left the disk. They are in no row until they are adopted.
+    pub away: BTreeSet<Handle>,
     /// A batch is packed only after so many calls of [`Archive::take_packed`].
     pub packing_delay: usize,
     homes: BTreeSet<Home>,
@@ -30,7 +32,8 @@ pub struct MemoryArchive {
 impl Clone for MemoryArchive {
     fn clone(&self) -> Self {
         let (rows, homes, packs) = (self.rows.clone(), self.homes.clone(), self.packs.clone());
-        Self { rows, homes, packs, to_pack: Vec::new(), entries: self.entries.clone(), ..*self }
+        let (away, entries) = (self.away.clone(), self.entries.clone());
+        Self { rows, away, homes, packs, to_pack: Vec::new(), entries, ..*self }
     }
 }
 
@@ -90,6 +93,11 @@ impl MemoryArchive {
 impl Archive for MemoryArchive {
     fn row(&self, handle: Handle) -> io::Result<Option<Row>> {
         Ok(self.rows.get(&handle).cloned())
+    }
+
+    fn ask_back(&self, handle: Handle) -> io::Result<Presence> {
+        let elsewhere = if self.away.contains(&handle) { Presence::Coming } else { Presence::Absent };
+        Ok(if self.rows.contains_key(&handle) { Presence::Here } else { elsewhere })
     }
 
     fn put(&mut self, home: Home, rejected: bool, Computed { handle, ciphertext }: &Computed) {

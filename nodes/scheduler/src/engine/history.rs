@@ -9,7 +9,7 @@ use veilpay_protocol::{B256, BatchId, Block, BlockId, Handle, Tier};
 
 use super::{Engine, GAPS_AT_ONCE, admit::Origin};
 use crate::{
-    Archive, Gap, Home, OldBlock, Record, Recording,
+    Archive, Gap, Home, OldBlock, Presence, Record, Recording,
     history::{History, Pending},
 };
 
@@ -186,8 +186,14 @@ impl<A: Archive> Engine<A> {
     /// only the others. Returns whether it did.
     fn pass_if_hindered(&mut self, block: &Block) -> io::Result<bool> {
         let unhindered = &mut self.history.as_mut().expect("it has a page").unhindered;
-        let is_at_hand =
-            |handle| io::Result::Ok(!self.graph.is_pending(handle) && self.archive.row(handle)?.is_some());
+        // One that has left the disk waits for no work. To pass its block would leave all later ones half done, and loose.
+        let is_at_hand = |handle| {
+            io::Result::Ok(match self.archive.ask_back(handle)? {
+                Presence::Here => !self.graph.is_pending(handle) || self.graph.is_expected(handle),
+                Presence::Coming => true,
+                Presence::Absent => false,
+            })
+        };
         let (mut doing, mut left) = (Vec::new(), Vec::new());
         for program in block.programs().filter(|program| program.tier() == Tier::Covered) {
             for computation in &program.computations {

@@ -143,6 +143,27 @@ fn an_operand_that_no_peer_has_is_computed_again_from_the_ledger() {
 }
 
 #[test]
+fn an_operand_that_has_left_the_disk_puts_no_block_off_to_a_second_reading() {
+    let mut rig = Rig::new(1);
+    let salary = past(&mut rig, 1, 1)[0];
+    rig.drain();
+    rig.take_complete();
+    let (mut disk, settled) = (rig.engine.archive().clone(), rig.finalized);
+    disk.rows.remove(&salary).unwrap();
+    disk.away.insert(salary);
+    let pay = |factor| (rig.emit(1, Mul(salary, factor)), past(&mut rig, 1, 0)).0;
+    let paid = [2, 3, 4].map(pay);
+    rig.skip(disk, settled, rig.finalized);
+
+    rig.fail_to_copy();
+    let read: usize = (0..10).map(|_| rig.read_history().len()).sum();
+    assert_eq!(read, rig.finalized - settled);
+    rig.adopt([salary]);
+    backfill(&mut rig, |rig| rig.next_job().into_iter().for_each(|job| rig.finish(job)));
+    assert!(paid.iter().all(|&handle| rig.has(handle)));
+}
+
+#[test]
 fn unfinished_best_effort_work_that_new_work_pays_for_is_read_ahead_of_its_turn() {
     let mut rig = Rig::new(1);
     let old = past(&mut rig, 30, 1);
