@@ -61,3 +61,23 @@ Calls start their fetches, give their thread back, and read again: two round tri
 The scheduler's reading of the past must go oldest first, since computing needs operands, and its mark for restarts is one block. Reversing it was dropped for that reason. A separate task copies whole batches straight into packs, and the scheduler then steps over them. Each old block is thus downloaded twice.
 
 A pack that is given up keeps its catalog entry with no values, so the index needs no change. The ledger is still read again from its start, which takes long after years.
+
+## A year of paydays
+
+[The docs](../docs/store.md#a-year-of-paydays) have each role's figures. It was one run, at 500 payments a second, on three cores of a machine whose load reached 190.
+
+| Aim | Measured | |
+|---|---|---|
+| The disk stays within its window of 500 MB, and 1 GB | At most 745 MB, of which the index took 180. The bucket held 3.3 GB. | Met |
+| The last payday's waits are within 10% of the first's | 1.92 and 2.06 s at p99. No other payday took over 2.00. | Met |
+| So is memory | The ledger's grew by 1%, the operator's by 18%, a key node's by 54% and the gateway's threefold. | Missed |
+| The first payslips open in 1 s at p99 | 0.11 s, with the search for the payment. A folder has no delay, and no distant bucket was timed. | Met |
+| A new disk votes within 10 s | A payslip that needed its vote opened 1.8 s after the wipe. | Met |
+
+The first figures of memory follow 30 s of work, and the last 18 minutes. So caches that were still filling may explain the miss. That was not shown.
+
+**A wrong guess.** The wiped operator's only peer shared those three cores, and gave under 20,000 values a second. With no pad, computing is quicker than that, so it computed 9.7 million values again, in 336 s.
+Its disk then reached 3.3 GB, and its memory 1.2. I had thought that a moved operand could look absent everywhere. But the reading of the past took it for one that waits for best-effort work, and so left every later block half done, with its values loose.
+Such an operand now counts as at hand. A test of the scheduler shows that, and the year was not played again.
+
+A smaller run of 8 paydays of 2,000 workers copied all of its 437,000 values in 12.6 s, most of them from the peer's bucket.
