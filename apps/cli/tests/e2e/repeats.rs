@@ -304,14 +304,14 @@ async fn an_advance_is_not_refused_for_what_its_own_dropped_settlement_drew() {
 async fn a_run_that_fails_half_way_waits_for_what_it_has_sent_and_says_that_some_are_paid() {
     let office = Office::open().await;
     office.hire_many(60).await;
-    // The first batch gets through, and seems to have used up the money for gas.
-    let has_sent = AtomicBool::new(false);
+    // The money for gas seems to cover any one of the batches, of 15, 15 and 7.2 million, and no two. It gets through.
+    let price: U256 = office.net.rpc().request("eth_gasPrice", json!([])).await.unwrap();
+    let (wei, was_asked) = (price * U256::from(2 * 18_000_000), AtomicBool::new(false));
     route(&office, "poor.toml", move |method, _| match method {
-        "eth_sendRawTransaction" => {
-            has_sent.store(true, SeqCst);
-            Handling::ForwardThenFail(-32603, "internal error")
+        "eth_sendRawTransaction" => Handling::ForwardThenFail(-32603, "internal error"),
+        "eth_getBalance" => {
+            Handling::Answer(json!(if was_asked.swap(true, SeqCst) { U256::ZERO } else { wei }))
         }
-        "eth_getBalance" if has_sent.load(SeqCst) => Handling::Answer(json!("0x0")),
         _ => Handling::Forward,
     })
     .await;
