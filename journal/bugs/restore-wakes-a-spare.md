@@ -19,7 +19,7 @@ A worker's change of reader sends the present spare along unread. So only a chan
 
 What is left: an owner who is idle for 35 days after a restore cannot be told from one whose key is lost. In a firm without a token, a worker who only reads payslips is idle, and has only the warning.
 
-**Why no rule does better.** Nobody else has checked this argument yet. Take two histories with one backup, in which the owner has named the spare S.
+**Why no rule does better.** A second reader, who wrote neither the fix nor this argument, found no gap in it. Take two histories with one backup, in which the owner has named the spare S.
 
 - In the first, the owner replaces S, the ledger is restored, and the owner stays idle.
 - In the second, the ledger is restored, and the owner has lost its key.
