@@ -32,6 +32,11 @@ export function as_worker(page: any, firm: string, request: string, hired_as?: s
 export function check_move(page: any, old: string, paid_until: string): Promise<string>;
 
 /**
+ * See [`Link::claim`].
+ */
+export function claim_link(page: any, link: string, reader: string): Promise<string>;
+
+/**
  * Creates a firm for the page's sender.
  */
 export function create(page: any, firm: string): Promise<string>;
@@ -45,6 +50,11 @@ export function earlier_readers(page: any): Promise<string>;
  * See [`Move::finish`].
  */
 export function finish_move(page: any, old: string, paid_until: string, successor: string): Promise<string>;
+
+/**
+ * Fails for a link that is damaged, replaced or of no genuine firm.
+ */
+export function look_at_link(page: any, link: string): Promise<string>;
 
 /**
  * See [`sheet::MAX_BYTES`].
@@ -86,9 +96,11 @@ export interface InitOutput {
     readonly as_wallet: (a: any, b: number, c: number, d: number, e: number) => any;
     readonly as_worker: (a: any, b: number, c: number, d: number, e: number, f: number, g: number) => any;
     readonly check_move: (a: any, b: number, c: number, d: number, e: number) => any;
+    readonly claim_link: (a: any, b: number, c: number, d: number, e: number) => any;
     readonly create: (a: any, b: number, c: number) => any;
     readonly earlier_readers: (a: any) => any;
     readonly finish_move: (a: any, b: number, c: number, d: number, e: number, f: number, g: number) => any;
+    readonly look_at_link: (a: any, b: number, c: number) => any;
     readonly max_bytes: () => number;
     readonly outline: (a: number, b: number, c: number, d: number) => [number, number, number, number];
     readonly plan: (a: any, b: number, c: number, d: number, e: number, f: number, g: number, h: number, i: number) => any;

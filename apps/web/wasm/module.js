@@ -147,6 +147,29 @@ export function check_move(page, old, paid_until) {
 }
 
 /**
+ * See [`Link::claim`].
+ * @param {any} page
+ * @param {string} link
+ * @param {string} reader
+ * @returns {Promise<string>}
+ */
+export function claim_link(page, link, reader) {
+    let ptr0, len0, ptr1, len1;
+    try {
+        ptr0 = passStringToWasm0(link, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
+        len0 = WASM_VECTOR_LEN;
+        ptr1 = passStringToWasm0(reader, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
+        len1 = WASM_VECTOR_LEN;
+    } catch (e) {
+        if (ptr1) { wasm.__wbindgen_free(ptr1, len1 * 1, 1); }
+        if (ptr0) { wasm.__wbindgen_free(ptr0, len0 * 1, 1); }
+        throw e;
+    }
+    const ret = wasm.claim_link(page, ptr0, len0, ptr1, len1);
+    return ret;
+}
+
+/**
  * Creates a firm for the page's sender.
  * @param {any} page
  * @param {string} firm
@@ -193,6 +216,19 @@ export function finish_move(page, old, paid_until, successor) {
         throw e;
     }
     const ret = wasm.finish_move(page, ptr0, len0, ptr1, len1, ptr2, len2);
+    return ret;
+}
+
+/**
+ * Fails for a link that is damaged, replaced or of no genuine firm.
+ * @param {any} page
+ * @param {string} link
+ * @returns {Promise<string>}
+ */
+export function look_at_link(page, link) {
+    const ptr0 = passStringToWasm0(link, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
+    const len0 = WASM_VECTOR_LEN;
+    const ret = wasm.look_at_link(page, ptr0, len0);
     return ret;
 }
 
@@ -432,7 +468,7 @@ function __wbg_get_imports() {
             return ret;
         },
         __wbindgen_generic_0000000000000001: function(arg0, arg1) {
-            // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [Externref], shim_idx: 240, ret: Result(Unit), inner_ret: Some(Result(Unit)) }, mutable: true }) -> Externref`.
+            // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [Externref], shim_idx: 249, ret: Result(Unit), inner_ret: Some(Result(Unit)) }, mutable: true }) -> Externref`.
             const ret = makeMutClosure(arg0, arg1, wasm_bindgen__convert__closures_____invoke__hcd3a2ffef66ce637);
             return ret;
         },
