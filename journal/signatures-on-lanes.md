@@ -19,7 +19,7 @@ But nearly every read of a flood is a new reader's, whose permit is recovered at
 | Each operator signs one tree for all gateways in a tick | It saves about 1% of a core, computed. Paths grow longer. | Lost |
 | A MAC from each operator to each key node | A gateway cannot check it, so six liars could force the signatures on every read. | Lost |
 | Each signature once in a batch, and each path once in a read | 0.8 KB for an old value by votes, if operators sign the same tree. **In a national run they never did,** and a gateway still sent 33 KB for such a read. | Replaced |
-| Each signature and each sibling once in a batch | 3.7 KB alone, and 1.3 in a batch of 32, whatever the trees. Writing it takes a gateway 4 µs for each key node. Not yet run at scale. | Built |
+| Each signature and each sibling once in a batch | 3.7 KB alone, and 1.3 in a batch of 32, whatever the trees. Writing it takes a gateway 4 µs for each key node. In a later national run, on slower hosts, gateways sent 8 to 28% less for a read while values went by votes, where we had expected half. That run cannot show whether it saved processor time. | Built |
 | No lists of votes for key nodes, so gateways bring those of payslips too | 530 lines fewer, and no [buried vote](bugs/buried-vote.md). But a gateway would send 25 KB for a payslip and not 5, computed. | Lost |
 
 The recovery uses complete formulas, which take a third more multiplications for a doubling than libsecp256k1's, so that no chosen signature can meet a special case. Its tests hold it against libsecp256k1 on random bytes, on the edges of each range, and on sums whose terms are equal or cancel.
