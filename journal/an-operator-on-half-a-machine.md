@@ -59,7 +59,8 @@ Then four processes of higher priority took 36% of those cores, in bursts of 5 t
 ## On many machines
 
 [`national` on `50d036e6`](national-with-faster-nodes.md) had all of this but `116a22b1`, and changes to every other role. From 130 to 185 s, all 14 honest operators kept 0.996 or more of their slots busy, and were within about 100,000 operations of each other. One had 38% of its machine stolen in a later sample.
-At a sample during the flood, their coordinators had been busy for 31 to 64 s. The backlog ended at 221 s, and checkpoints were level about 10 s later. So the pad is the limit now. Whether that run had a host as bad as the worst before it is not known.
+At a sample during the flood, their coordinators had been busy for 31 to 64 s. The backlog ended at 221 s, and checkpoints were level about 10 s later. So the pad was the limit there.
+In the next run, on `b4229b0e`, one host took 56 to 63% of its machine for two minutes. That operator kept 0.84 to 0.95 of its slots busy, and cleared the peak about 30 s after the 13 others. **That run missed its limits.**
 
 ## What was not kept
 
