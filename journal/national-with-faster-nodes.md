@@ -10,7 +10,7 @@ They were written before each run.
    Each role has been measured alone on one machine, which cannot hold all of them at this rate.
 2. Old values were slow while the flood went by votes. Since then a vote's path takes a third of the bytes, copies spread over all gateways and seek no votes at first, and a busy gateway stops reading calls that can wait. None of that has met a million readers. Do old values hold now, and do payslips still?
 
-## The run
+## The first run
 
 `50d036e6`, on the same layout as before: 60 shared virtual machines with 380 cores. **The pad was emulated by waiting.** It is [one run](../results/national.json), on other hosts and with many changes at once, so it shows no change's gain by itself.
 Its hosts took 6 to 9% of each role's time, where the last run's took 10 to 17%.
@@ -78,3 +78,44 @@ The host of one of their gateways took 37% of it. Its readers' copies then fille
 | Gas | 27,000 of 109,000 is funding, and half of all firms have a handful of workers | [Pay on tables](pay-on-tables.md) lists what is left for small firms. |
 
 [The samples](../results/national-samples/50d036e6.jsonl.xz) are kept.
+
+## The second run, which failed
+
+[`b4229b0e`](../results/rehearsals/national-b4229b0e.json), on the same layout and other hosts, with the pad emulated. **It missed six of its nine limits, the payslips' among them.** There was no violation, the benchmark was no bottleneck, and all was answered by 349 s.
+So the first run's payslips are one result of two. The second question is not answered, since code and hosts changed together, and no profile was taken.
+
+| Seconds, median / slowest 1% | `50d036e6` | `b4229b0e` | Limit |
+|---|---|---|---|
+| **Payslip** | 6.78 / 7.59 | 7.14 / **26.2** | 8 |
+| Its inclusion | 0.71 / 1.33 | 0.87 / **11.0** | 2 |
+| From finality to the worker | 0.14 / 0.76 | 0.32 / 5.2 | |
+| Statement | 6.84 / 7.94 | 7.66 / **30.9** | 15 |
+| Old value | 0.09 / **1.99** | 0.86 / **47.6** | 1 |
+
+| The slowest 1%, due from | 0 to 90 | 120 | 150 | 180 | 210 | 240 | 270 to 330 |
+|---|---|---|---|---|---|---|---|
+| Payslips | 7.4 to 8.0 | 9.4 | 31 | 13 | 8.4 | 8.2 | 7.2 |
+| Inclusion | 1.2 to 1.9 | 2.3 | 20 | 6.5 | 1.3 | 1.2 | 1.0 to 1.1 |
+| Old values | 0.4 | 18 | 11 | 66 | 54 | 18 | 0.6 |
+
+Half of the honest operators had cleared the peak by 220 s, 90% by 244, and the last by 245. Percent of each role's time from 120 to 260 s:
+
+| Role | Computing | Kernel | Taken by the host | Waiting, and in the first run |
+|---|---|---|---|---|
+| Ledger | 13 | 8 | 8 | 71, 78 |
+| Operators | 28 | 10 | 10 | 52, 61 |
+| Key nodes | 49 | 13 | 12 | 26, 46 |
+| Gateways | 39 | 27 | 7 | 27, 42 |
+
+**Slower hosts are the likely cause.** Most roles took 35 to 55% more processor time, also in the calm, where the changed code hardly runs. Each role's author compared the samples, and none could exclude a smaller cost of their own change.
+
+| What missed | What the samples show |
+|---|---|
+| Payslips | They waited in the ledger's pool from 156 to 178 s. Blocks came every second, with no election. The leader took 1.8 times the first run's time in set-up and in the quiet end, and 2.2 in the calm, while the other replicas took the same as before. Its intake rose from 3 to 21 MB a second, probably as senders resent what waited. A guess: the peak's late fundings landed together, and run one after another, since all credit the same payees. |
+| Old values | Key nodes took 1.45 times as long for an ask, and were 88% busy in the flood. Gateways were full too, and served about 21,000 reads a second of 25,000. Nothing collapsed: the median stayed near 2 s, and the backlog was gone 6 s after the flood. The tail is of reads that gateways passed over for newer ones. |
+| Checkpoints, 95 blocks behind | One operator's host took 56 to 63% of it. So the flood went by votes for longer. |
+
+**On such hosts, 100 cores leave no slack in the flood, and the ledger's leader has none in the peak.** So the ledger keeps its parallel execution, although the first run left it 83% idle.
+To try next: fundings in the ledger's own benchmark, senders that ask for a transaction before they resend it, a leader that hands over when its blocks overrun, and six cores for a key node.
+
+[The samples](../results/national-samples/b4229b0e.jsonl.xz) are kept.
