@@ -9,12 +9,14 @@ use axum::http::{Request, Version};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, oneshot},
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use veilpay_fair::FairQueue;
 
 use crate::http::Patience;
 
+/// Others may keep up a backlog for ever, so each kind gets a turn this often all the same.
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 const BACKLOG_POLL: Duration = Duration::from_millis(1);
 /// A connection that takes longer over its turn holds up no other.
 const LONGEST_TURN: Duration = Duration::from_millis(10);
@@ -42,6 +44,8 @@ struct Lines {
     lines: [FairQueue<IpAddr, u64>; 2],
     waiting: HashMap<u64, oneshot::Sender<ReadTurn>>,
     arrivals: u64,
+    /// When each line has its next turn at the latest.
+    due: [Option<Instant>; 2],
 }
 
 /// Dropping it begins the next.
@@ -61,7 +65,7 @@ impl ReadTurns {
     }
 
     pub fn stop(self: &Arc<Self>, address: IpAddr, patience: Patience) -> Stopped {
-        let (Lines { lines, waiting, arrivals }, (give, turn)) =
+        let (Lines { lines, waiting, arrivals, .. }, (give, turn)) =
             (&mut *self.lines.lock(), oneshot::channel());
         *arrivals += 1;
         lines[usize::from(patience == Patience::Copy)].push(address, *arrivals, 1);
@@ -70,7 +74,7 @@ impl ReadTurns {
         Stopped { turns: self.clone(), address, arrival: *arrivals, turn }
     }
 
-    /// Gives each kind turns whenever it has no backlog.
+    /// Gives each kind turns whenever it has no backlog, and otherwise a few.
     pub async fn run(&self) -> Infallible {
         loop {
             let mut is_idle = true;
@@ -89,9 +93,13 @@ impl ReadTurns {
     }
 
     fn next(&self, patience: Patience) -> Option<oneshot::Sender<ReadTurn>> {
-        (!(self.has_backlog)(patience)).then_some(())?;
-        let Lines { lines, waiting, .. } = &mut *self.lines.lock();
-        waiting.remove(&lines[usize::from(patience == Patience::Copy)].pop()?.0)
+        let (has_backlog, kind) = ((self.has_backlog)(patience), usize::from(patience == Patience::Copy));
+        let (Lines { lines, waiting, due, .. }, now) = (&mut *self.lines.lock(), Instant::now());
+        if lines[kind].is_empty() || has_backlog && now < *due[kind].get_or_insert(now + LONGEST_PAUSE) {
+            return None;
+        }
+        due[kind] = None;
+        waiting.remove(&lines[kind].pop()?.0)
     }
 }
 
@@ -107,8 +115,8 @@ impl Drop for Stopped {
 mod tests {
     use super::*;
 
-    #[test]
-    fn addresses_take_turns_and_a_backlog_of_copies_stops_only_copies() {
+    #[tokio::test(start_paused = true)]
+    async fn addresses_take_turns_and_a_backlog_of_copies_stops_only_copies() {
         let turns = ReadTurns::new(|patience| patience == Patience::Copy);
         let stop = |host| turns.stop([10, 0, 0, host].into(), Patience::First);
         let (mut stopped, _copy) = ([1, 1, 1, 2].map(stop), turns.stop([0; 4].into(), Patience::Copy));
@@ -119,5 +127,7 @@ mod tests {
             order.push(stopped.iter_mut().position(|it| it.turn.try_recv().is_ok()).unwrap());
         }
         assert!(order == [0, 3, 1, 2] && turns.next(Patience::Copy).is_none());
+        tokio::time::advance(LONGEST_PAUSE).await;
+        assert!(turns.next(Patience::Copy).is_some(), "it waits for as long as the backlog lasts");
     }
 }

@@ -33,7 +33,7 @@ use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpSocket, TcpStream},
     sync::mpsc,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use veilpay_node::{
     Account, CancellationToken, Limits, Meter, RouterExt, Server, TimeShare, http, http::Patience,
@@ -469,17 +469,19 @@ async fn during_a_backlog_only_a_heavy_connection_whose_calls_can_all_wait_is_le
     }
 
     HAS_BACKLOG.store(true, Ordering::SeqCst);
+    // A connection that is stopped gets two turns a second, so these would outlast any patience.
     let others = async {
         for _ in 0..10 {
-            join_all([&light, &mixed, &proxy, &urgent, &http1].map(call)).await;
+            call(&light).await;
+        }
+        for _ in 0..200 {
+            join_all([&mixed, &proxy, &urgent, &http1].map(call)).await;
         }
     };
-    let mut unread = Box::pin(call(&heavy));
-    tokio::select! {
-        biased;
-        _ = &mut unread => panic!("it was read"),
-        served = timeout(PATIENCE, others) => served.expect("a payslip could be left unread"),
+    timeout(PATIENCE, others).await.expect("a payslip could be left unread");
+    let began = Instant::now();
+    for _ in 0..6 {
+        timeout(PATIENCE, call(&heavy)).await.expect("it is not read while the backlog lasts");
     }
-    HAS_BACKLOG.store(false, Ordering::SeqCst);
-    timeout(PATIENCE, unread).await.expect("it is never read again");
+    assert!(began.elapsed() >= Duration::from_secs(2), "it was read at once");
 }
