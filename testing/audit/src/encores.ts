@@ -10,7 +10,7 @@ import { startLyingKeyNodes } from './rig/liar-thread.ts'
 import { Relay } from './rig/relay.ts'
 import { subscribe } from './stream.ts'
 import { must, range, sleep, until } from './util.ts'
-import { ask, calls, streams } from './wire.ts'
+import { ask, batchOf, calls, streams } from './wire.ts'
 
 /** A replica may be this far behind the leader, and so may a key node that reads it. */
 const REPLICA_LAG_BLOCKS = 4
@@ -109,7 +109,7 @@ export const ENCORES: { [name: string]: Act } = {
       // A key node refuses every batch until it has caught up, an empty one too.
       ...keyNodes.map((node) =>
         firstReply(stage, node, async () => {
-          const empty = { class: 'covered', block: 0, asks: [], accusations: [] }
+          const empty = batchOf({ class: 'covered', block: 0 }, [])
           const shares = await ask(node.url, calls.shares, empty)
           return requests.filter(({ block }) => block > shares.finalized).length
         }),

@@ -141,8 +141,8 @@ const evidence = oneOf({
 const values = struct({ ciphertexts: list(bytes), evidence })
 export type Values = ReturnType<typeof values.read>
 
-/** A batch may have each of its votes' signatures and siblings once. The audit writes them all out. */
-const packedBatch = struct({
+/** A batch may have each of its votes' signatures and siblings once. */
+const batch = struct({
   class: named<string>('awaited', 'covered', 'best_effort'),
   block: number,
   signatures: list(bytes),
@@ -159,33 +159,22 @@ const packedBatch = struct({
   ),
   accusations: list(struct({ handles, values, voted: bytes, proof: voteProof })),
 })
-type Batch = Omit<ReturnType<typeof packedBatch.read>, 'signatures' | 'siblings' | 'asks'> & {
-  asks: { warrant: Warrant; values: Values }[]
-}
 
-const batch = mapped(
-  packedBatch,
-  ({ signatures, siblings, asks, ...rest }): Batch => ({
-    ...rest,
-    asks: asks.map(({ warrant, ciphertexts, evidence: { whole, packed } }) => {
-      const votes = packed?.map(({ path, signature }) => ({
-        path: `0x${path.map((at) => siblings.slice(2 + 64 * at, 66 + 64 * at)).join('')}` as const,
-        signature: must(signatures[signature]),
-      }))
-      return { warrant, values: { ciphertexts, evidence: whole ?? { votes: must(votes) } } }
-    }),
-  }),
-  ({ asks, ...rest }) => ({
-    ...rest,
-    signatures: [],
-    siblings: '0x' as const,
-    asks: asks.map(({ warrant, values: { ciphertexts, evidence } }) => ({
-      warrant,
-      ciphertexts,
-      evidence: { whole: evidence },
-    })),
-  }),
-)
+/** The audit's own batches have all their votes written out. */
+export const batchOf = (
+  caller: { class: string; block: number },
+  asks: { warrant: Warrant; values: Values }[],
+) => ({
+  ...caller,
+  signatures: [],
+  siblings: '0x' as const,
+  asks: asks.map(({ warrant, values: { ciphertexts, evidence } }) => ({
+    warrant,
+    ciphertexts,
+    evidence: { whole: evidence },
+  })),
+  accusations: [],
+})
 
 const shares = struct({
   epoch: number,

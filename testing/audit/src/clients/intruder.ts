@@ -14,7 +14,7 @@ import { credentialOf } from '../rig/identity.ts'
 import { type KeyPair, openAnswers } from '../sealing.ts'
 import { CLASSES } from '../stream.ts'
 import { hex, must, sha256, sleep, unhex, until } from '../util.ts'
-import { ask, askedOf, calls, type Shares, type Values, type Warrant } from '../wire.ts'
+import { ask, askedOf, batchOf, calls, type Shares, type Values, type Warrant } from '../wire.ts'
 import { Evidence } from './evidence.ts'
 import { engineOf } from './readers.ts'
 
@@ -151,12 +151,9 @@ export class Intruder {
       warrant,
       values: this.#evidence.valuesOf(askedOf(warrant).handles),
     }))
-    const shares = await ask(
-      url,
-      calls.shares,
-      { ...caller, asks, accusations: [] },
-      credential,
-    ).catch(() => undefined)
+    const shares = await ask(url, calls.shares, batchOf(caller, asks), credential).catch(
+      () => undefined,
+    )
     if (!shares) return
     for (const [i, { ok: sealed, refused }] of shares.answers.entries()) {
       const [question, { values }] = [must(due[i]), must(asks[i])]

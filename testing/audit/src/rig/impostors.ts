@@ -219,7 +219,7 @@ export function lyingKeyNode(
   )
   const twist = on(calls.shares, async (truth, { asks }) => {
     const answers = truth.answers.map((answer, i) => {
-      const { warrant, values } = must(asks[i])
+      const { warrant, ciphertexts } = must(asks[i])
       const [id, asked] = [idOf(network, warrant), askedOf(warrant)]
       if (!answer.ok || BigInt(id) % 4n === 0n) return { refused: 'NotAllowed' as const }
       const left = (handle: Hex) =>
@@ -230,12 +230,7 @@ export function lyingKeyNode(
         randomBytes(31),
         Buffer.of(0),
       ])
-      const reading = readingOf(
-        must(network.publicKeys[truth.epoch]),
-        id,
-        asked,
-        values.ciphertexts,
-      )
+      const reading = readingOf(must(network.publicKeys[truth.epoch]), id, asked, ciphertexts)
       onForged(id)
       return { ok: hex(seal(own, unhex(asked.publicKey), reading, seat.index, share)) }
     })
