@@ -44,6 +44,17 @@ fn a_value_that_turns_out_to_have_no_checkpoint_gets_votes() {
 }
 
 #[test]
+fn a_value_that_once_went_by_votes_goes_by_its_path_as_soon_as_it_has_one() {
+    let mut world = World::new();
+    for has_checkpoint in [false, true] {
+        let id = read(&mut world, &[handle(20)]);
+        world.serve();
+        assert_eq!(has_its_path(&world, id), has_checkpoint);
+        world.checkpoint(&[handle(20)]);
+    }
+}
+
+#[test]
 fn an_old_value_is_read_in_half_a_second_whatever_six_operators_do_and_the_next_at_once() {
     for conduct in [Conduct::Silent, Conduct::Lying, Conduct::Corrupting, Conduct::Hoarding, Conduct::Evasive]
     {

@@ -185,7 +185,9 @@ impl Finder {
         is_recorded: bool,
     ) -> Result<Arc<Values>, SearchId> {
         let (name, Route { class, flow, .. }) = (list_name(handles), route);
-        if let Some(found) = self.found.get(&name) {
+        // Votes take three times the bytes of a path, so they are not kept in use once there should be one.
+        let is_best = |it: &&Found| !is_recorded || matches!(it.values.evidence, Acceptance::Checkpoints(_));
+        if let Some(found) = self.found.get(&name).filter(is_best) {
             return Ok(found.values.clone());
         }
         let same = self.by_name.entry((class, name)).or_default();
