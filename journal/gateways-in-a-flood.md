@@ -51,6 +51,7 @@ Nobody can tell what waits in a socket. So a gateway must either read everything
 
 The default is thus the safe one: the SDK, other clients and any proxy that names itself are always read. Whoever says it wrongly delays only its own connection.
 Copies have connections of their own, which are stopped by the gate's backlog of copies, so first calls never wait behind them. Stopped connections take turns by address, about a hundred calls at a time.
+An independent test found that a stranger could keep them stopped for ever, so they get two turns a second whatever the backlog (`e19ddabc`).
 
 **What that costs.** Only Rust clients with many reads are ever stopped. A crowd of browsers behind a proxy is held only by the gate, and then refused. A proxy that shares HTTP/2 connections and does not name itself is safe only once a connection has carried an ordinary call.
 A crowd with its own TLS connections waits for handshakes, and a payslip's is among them.
@@ -76,6 +77,8 @@ The first form of this design read copies whenever first calls had no backlog. I
 | A cancellation went to 20 operators at every poll | It goes with the next wants, or after 100 ms |
 | A full flow refused a value that existed, and kept copies that waited for operators | Those give way first (`31716321`) |
 
+A gateway also kept sending the votes that it had once collected for a value, though a path had come to exist. It now seeks the path again (`8fb16f8b`). That probably made `after_a_stall_old_values_go_by_their_paths_again…` fail once; the failure was not reproduced.
+
 **Reads that wait for operators are still costly,** since each comes to three gateways. With 1,000 of them a second on top of the national load, the slowest 1% of old values took 1.9 s on `1fb588e6` and 4.6 s on `7090818d`.
 The benchmark shared the gateway's four cores and filled them, and only in the first run did its readers share windows. It has not run with cores to spare.
 
@@ -84,7 +87,10 @@ The benchmark shared the gateway's four cores and filled them, and only in the f
 In that `national`, on `50d036e6`, old values took 2.0 s against a limit of 1. All the slow ones were due from 201 to 219 s, while the flood went by votes, and all were read by the six load machines that know gateways 3, 4 and 5. The other six had 0.47 s.
 The host took 25 to 57% of gateway 5. The Rust client always went on to the next gateway in its list, so all those copies came to gateway 3, whose own reads then were late too. Each copy collected its own votes.
 
-Now copies go to the others in any order (`ba51c7e4`), and a flood's copy seeks no votes until its head start has ended (`7090818d`). That run had no way to leave calls unread at all. None of these three changes has been measured at scale.
+Now copies go to the others in any order (`ba51c7e4`), and a flood's copy seeks no votes until its head start has ended (`7090818d`). That run had no way to leave calls unread at all.
+
+A second `national`, on `b4229b0e`, had all three changes and slower hosts, and missed. Key nodes were 88% busy in the flood and gateways were full, so it shows no change's gain. Each gate stayed near its threshold, nobody was turned away, and an old value's median stayed under 2.3 s.
+Its slowest old values, at 66 s, had probably been passed over: up to 25,000 were at one gateway. By reading, a first call that a copy has beaten counts as a reader who left. That is not cured.
 
 Across regions a quarter to two fifths of all asks were for copies, so a head start now counts a round trip too (`73952eac`). And a gateway sent one transaction in a round trip, which by reading made fundings wait for a minute (`debb2afc`).
 
