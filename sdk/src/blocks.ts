@@ -72,9 +72,12 @@ export async function getNewestBlock(ledger: Client, blockTag: NewestTag): Promi
   }
 }
 
-/** The newest that this client has seen, so that it mostly takes no call. */
-export const knownFinalBlock = async (ledger: Client) =>
-  furthestOf(ledger).finalized ?? getNewestBlock(ledger, 'finalized')
+/** The newest that this client has seen, `other` included, so that it mostly takes no call. */
+export async function knownFinalBlock(ledger: Client, other?: BlockId) {
+  const seen = furthestOf(ledger).finalized
+  const known = seen && seen.number >= (other?.number ?? 0n) ? seen : other
+  return known ?? getNewestBlock(ledger, 'finalized')
+}
 
 /** Reads state by the hash of `getNewestBlock`. A stale backend would take the tag for an older block. */
 export const readNewest = <T>(

@@ -75,7 +75,7 @@ export function createContext(client: Client, config: VeilConfig): Context {
     onFault,
     gateways,
     reads,
-    permits: new Permits(client, network, () => knownFinalBlock(ledger)),
+    permits: new Permits(client, network, () => knownFinalBlock(ledger, epochs.block)),
     liars,
     verified,
     publicKeys,

@@ -1,9 +1,9 @@
 /** The key nodes that a client takes answers from, as they change. */
 
 import { type Address, type Client, hexToBytes } from 'viem'
-import { readContract } from 'viem/actions'
+import { getBlock, readContract } from 'viem/actions'
 import { committeesAbi } from './abi.ts'
-import { getNewestBlock, readLasting } from './blocks.ts'
+import { type BlockId, readLasting } from './blocks.ts'
 import { KeyNotActiveError } from './errors.ts'
 import { sleep } from './gateway/wait.ts'
 import type { Network } from './network.ts'
@@ -24,6 +24,8 @@ export type Epoch = {
 export class Epochs {
   /** Of those that a final block has shown. Until the first look it is the file's, without keys. */
   newest: Epoch
+  /** The final block at the last look, for a permit to name. */
+  block?: BlockId
   #lookedAt = Number.NEGATIVE_INFINITY
   #looking: Promise<unknown> = Promise.resolve()
 
@@ -43,8 +45,13 @@ export class Epochs {
   /** Only a final block will do: a key that a reorganization could replace must never be encrypted to. */
   async look(): Promise<Epoch> {
     const contract = { address: this.network.contracts.committees, abi: committeesAbi }
-    // For the next permit to name, which so takes no round trip of its own.
-    const block = getNewestBlock(this.ledger, 'finalized').catch(() => {})
+    // Beside the keys, so that a permit takes no round trip of its own.
+    const block = getBlock(this.ledger, { blockTag: 'finalized' }).then(
+      ({ number, hash }) => {
+        if (number >= (this.block?.number ?? 0n)) this.block = { number, hash }
+      },
+      () => {},
+    )
     const [, { roster, publicKeys }] = await readLasting(
       this.ledger,
       'finalized',

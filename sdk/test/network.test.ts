@@ -664,7 +664,8 @@ describe('with no way to an answer, the error says what is missing', () => {
     onTestFinished(() => timers.mockRestore())
     // The first search runs beside the denial's check, and the second after it. Each begins by asking
     // for the finalized block. The first is held there, so that only the second asks for logs.
-    let searches = 0
+    // Before either, the client asks for that block once, for its permit to name.
+    let searches = -1
     const timeoutMs = 86_400_000
     const request = (call: Json) => {
       if (call.params?.[0] === 'finalized' && ++searches === 1) return new Promise(() => {})
