@@ -9,6 +9,7 @@ They were written before each run.
 1. Operators now have a lane for statements and half the serial work, gateways and key nodes check signatures eight at a time, and a funding is one check. Does `national` hold? If not, which queue rises first now?
    Each role has been measured alone on one machine, which cannot hold all of them at this rate.
 2. Old values were slow while the flood went by votes. Since then a vote's path takes a third of the bytes, copies spread over all gateways and seek no votes at first, and a busy gateway stops reading calls that can wait. None of that has met a million readers. Do old values hold now, and do payslips still?
+3. The second run failed, and every role took half as much processor time again. Was that its hosts, or the code? The same code with two small fixes of gateways runs on fresh machines, which are timed on one fixed piece of work first.
 
 ## The first run
 
