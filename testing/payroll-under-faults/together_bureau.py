@@ -13,6 +13,7 @@ from together_story import Firm, at_once
 
 FIRST = ("Zoë", "José", "Mary Ann", "李", "Oluwaseun", "Siobhán", "D'Arcy", "Nguyễn", "Björn", "Priya")
 LAST = ("O'Neil", "García López", "Smith, Jr.", "Müller", "van der Berg", "Okoro", "Kowalski", "Ben-Ami", "Tran", "Haddad")
+SECOND = ("Abe", "Berg", "Costa", "Dubois", "Eze", "Fox", "Gill", "Horvat", "Ito", "Jung", "Khan")
 HEADER = ("Employee ID", "First Name", "Last Name", "Department", "Email", "Job Title", "Hire Date", "Salary", "Status")
 DATES = ("Effective Date", "Termination Date")
 WATCHED = 7
@@ -47,7 +48,7 @@ class Client(Firm):
 
     def line(self, it: Worker) -> list[str]:
         at = int(it.number)
-        last = LAST[at // 10 % 10] + (f"-{FIRST[at // 100 % 10]}" if at >= 100 else "")
+        last = LAST[at // 10 % 10] + (f"-{SECOND[at // 100 % 11]}" if at >= 100 else "")
         return [it.number, FIRST[at % 10], last, "Sales", f"w{at}@acme.example", "Clerk", "2024-05-13", f"${it.salary / 10**6:,.2f}", "Active"]
 
     def newcomer(self, at: int) -> Worker:
