@@ -27,6 +27,11 @@ class LeavingBooks(Books):
         if verb == "pay" and args["run"] not in self.runs and not errand.get("is_as_released"):
             if not any(self.workers[it].is_employed and self.workers[it].drawn for it in args["bonuses"]):
                 return "the run would repay no advance"
+        if verb == "pay" and "period" in args:
+            # Y6: an abandoned run that has named another day cannot have paid for this one.
+            others = {period for name, period in self.periods.items() if name != args["period"]}
+            despite = [number for number, it in self.runs.items() if it.is_abandoned and it.period in others]
+            errand = {**errand, "args": {**args, "despite": despite}}
         if verb != "move":
             return super().forbids(errand)
         if any(it.is_unfinished() for it in self.runs.values()):
