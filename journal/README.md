@@ -1047,3 +1047,4 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [Tests that changed with wallets, witnesses and the end of the first release's payroll](checks-changed-after-45467612.md) | 2027-01-10 | |
 | [Tests that changed with tables, permits and spares](checks-changed-for-tables-and-permits.md) | 2027-01-10 | |
 | [An independent check of tables, permits, spares and rosters](checks-of-tables-and-permits.md) | 2027-01-10 | |
+| [An independent check of enrolment and the faster nodes](checks-of-enrolment-and-faster-nodes.md) | 2027-01-10 | |
