@@ -13,7 +13,7 @@ They were written before each run.
 
 ## The first run
 
-`50d036e6`, on the same layout as before: 60 shared virtual machines with 380 cores. **The pad was emulated by waiting.** It is [one run](../results/national.json), on other hosts and with many changes at once, so it shows no change's gain by itself.
+`50d036e6`, on the same layout as before: 60 shared virtual machines with 380 cores. **The pad was emulated by waiting.** It is [one run](../results/rehearsals/national-50d036e6.json), on other hosts and with many changes at once, so it shows no change's gain by itself.
 Its hosts took 6 to 9% of each role's time, where the last run's took 10 to 17%.
 
 **Payslips and statements held their limits. Old values, small firms and gas did not.** There was no violation, and the benchmark was no bottleneck.
@@ -83,7 +83,7 @@ The host of one of their gateways took 37% of it. Its readers' copies then fille
 ## The second run, which failed
 
 [`b4229b0e`](../results/rehearsals/national-b4229b0e.json), on the same layout and other hosts, with the pad emulated. **It missed six of its nine limits, the payslips' among them.** There was no violation, the benchmark was no bottleneck, and all was answered by 349 s.
-So the first run's payslips are one result of two. The second question is not answered, since code and hosts changed together, and no profile was taken.
+The second question is not answered, since code and hosts changed together, and no profile was taken.
 
 | Seconds, median / slowest 1% | `50d036e6` | `b4229b0e` | Limit |
 |---|---|---|---|
@@ -120,3 +120,38 @@ Half of the honest operators had cleared the peak by 220 s, 90% by 244, and the 
 To try next: fundings in the ledger's own benchmark, senders that ask for a transaction before they resend it, a leader that hands over when its blocks overrun, and six cores for a key node.
 
 [The samples](../results/national-samples/b4229b0e.jsonl.xz) are kept.
+
+## The third run
+
+[`eab07ded`](../results/national.json), on the same layout and fresh machines, with the pad emulated. **Payslips and statements held. Old values, small firms and gas did not.** There was no violation, and the benchmark was no bottleneck.
+So payslips held in two runs of three. It differs from the second by two fixes: a gateway seeks a path though it has votes, and gives stopped connections their turns.
+
+| Seconds, median / slowest 1% | The least possible | `eab07ded` | Limit |
+|---|---|---|---|
+| **Payslip** | 6.5 / 7.0 | 6.84 / 7.71 | 8 |
+| Its inclusion | 0.5 / 1.0 | 0.77 / 1.55 | 2 |
+| In a small firm | 6.5 / 7.0 | 6.82 / **7.67** | 7.5 |
+| Statement | 6.5 / 7.0 | 6.93 / 8.00 | 15 |
+| Old value | About 0 | 0.12 / **1.22** | 1 |
+| The whole job | 348 | 350 | 401 |
+
+| On the clock | Half of the machines | 90% | The last |
+|---|---|---|---|
+| Employers' last transactions are in blocks | 300 | 301 | 341 |
+| Honest operators have cleared the peak | 220 | 245 | 249 |
+| Readers have every answer | 347 | 348 | 348 |
+
+| Percent of the time from 120 to 260 s | Computing | Kernel | Disk | Taken by the host | Waiting |
+|---|---|---|---|---|---|
+| Ledger | 8 | 7 | 0 | 8 | 76 |
+| Operators | 31 | 11 | 0 | 11 | 47 |
+| Key nodes | 49 | 11 | 0 | 3 | 37 |
+| Gateways | 29 | 24 | 0 | 6 | 40 |
+
+The slowest old values, 1.7 s, were again those due when the large flood began, while checkpoints still lagged. Small firms' payslips were slowest in the peak, where inclusion took 1.7 s.
+
+**The hosts differ by a factor of three.** All 60 were Zen 4, and compressing the same 20 MB took from 1.6 to 4.6 s. The first run's had AVX-VNNI, which some of the second's and third's lacked.
+Operators and key nodes used about as much time as in the second run, and the limits held. So slower hosts in general do not explain that failure. What differed was its ledger's leader, and key nodes that lost 12% to their hosts where these lost 3%.
+The ledger's code is the same in both, and did not stall here. Why that one leader did is still a guess, and one slow leader can do it again.
+
+[The samples](../results/national-samples/eab07ded.jsonl.xz) are kept.
