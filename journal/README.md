@@ -860,6 +860,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`failed-proof-shows-the-treasury`](bugs/failed-proof-shows-the-treasury.md) | A funding whose proof failed published the treasury. | Y25 | Fixed |
 | [`links-for-the-reader`](bugs/links-for-the-reader.md) | A firm's reader, or a former key, could claim every open link. | N18, N20, Y35 | Fixed |
 | [`standby-gives-the-lead-back`](bugs/standby-gives-the-lead-back.md) | A standby that had just taken over yielded to the leader that woke. |  | Fixed |
+| [`token-before-the-second-executor`](bugs/token-before-the-second-executor.md) | `up` on a network of the first release could fail to make its token. |  | Fixed |
 
 ## Reads
 
@@ -1011,6 +1012,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [A national payday on tables](national-on-tables.md) | 2027-01-10 | |
 | [A national payday across regions](national-across-regions.md) | 2027-01-10 | |
 | [A national payday with faster nodes](national-with-faster-nodes.md) | 2027-01-10 | |
+| [Gateways in a flood](gateways-in-a-flood.md) | 2027-01-10 | |
 | [A benchmark that keeps up](a-benchmark-that-keeps-up.md) | 2027-01-10 | |
 | [`payday-local` on tables, in turn with `45467612`](payday-on-tables-in-turn.md) | 2027-01-10 | |
 
@@ -1046,5 +1048,6 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [Checks of `634ef403`: wallets, spares and witnesses](checks-of-wallets-and-witnesses.md) | 2027-01-10 | |
 | [Tests that changed with wallets, witnesses and the end of the first release's payroll](checks-changed-after-45467612.md) | 2027-01-10 | |
 | [Tests that changed with tables, permits and spares](checks-changed-for-tables-and-permits.md) | 2027-01-10 | |
+| [Checks that changed with the faster nodes](checks-changed-for-faster-nodes.md) | 2027-01-10 | |
 | [An independent check of tables, permits, spares and rosters](checks-of-tables-and-permits.md) | 2027-01-10 | |
 | [An independent check of enrolment and the faster nodes](checks-of-enrolment-and-faster-nodes.md) | 2027-01-10 | |
