@@ -77,7 +77,7 @@ The first form of this design read copies whenever first calls had no backlog. I
 | A cancellation went to 20 operators at every poll | It goes with the next wants, or after 100 ms |
 | A full flow refused a value that existed, and kept copies that waited for operators | Those give way first (`31716321`) |
 
-A gateway also kept sending the votes that it had once collected for a value, though a path had come to exist. It now seeks the path again (`8fb16f8b`). That probably made `after_a_stall_old_values_go_by_their_paths_again…` fail once; the failure was not reproduced.
+A gateway also kept sending the votes that it had once collected for a value, though a path had come to exist. It now seeks the path again (`8fb16f8b`). We guessed that this had made `after_a_stall_old_values_go_by_their_paths_again…` fail, but [the test was wrong](checks-changed-for-faster-nodes.md#changed-after-they-failed).
 
 **Reads that wait for operators are still costly,** since each comes to three gateways. With 1,000 of them a second on top of the national load, the slowest 1% of old values took 1.9 s on `1fb588e6` and 4.6 s on `7090818d`.
 The benchmark shared the gateway's four cores and filled them, and only in the first run did its readers share windows. It has not run with cores to spare.

@@ -441,7 +441,9 @@ async fn after_a_stall_old_values_go_by_their_paths_again_though_a_liar_was_quic
     sleep(Duration::from_secs(5)).await;
     for _ in 0..10 {
         let before = proved().await;
-        scene.user.read(old).await;
+        // With a permit of its own. The same request again could join the last one, whose shares a gateway still holds.
+        let read = scene.user.client.separate().decrypt(&scene.user.identity, &[old.handle]);
+        scene.user.record_read(read.timeout(PATIENCE), &[old]).await.unwrap();
         assert!(proved().await > before, "a value went without its path");
     }
     bench.scene.finish(&[old]).await;
