@@ -16,7 +16,7 @@
 | `a_run_that_fails_half_way…` | All batches now reserve their gas before the first is sent, so the balance covers one batch from the start. | Yes |
 | `a wallet never answers the search for a reader's lists` | The first call for a final block is now the permit's, so it holds the second. | Yes |
 | `a_run_whose_late_readers_take_every_file…` | Readers pack their calls, so it asks for a connection for each. | Yes |
-| The fault test `after_a_stall_old_values_go_by_their_paths_again…` | It failed in two runs of `make test`, and in none of 37 elsewhere. The second record shows a read answered in 2 ms with the shares of the one before: the same request had joined that one at the gateway, so no key node counted a path. Each of its ten reads now has its own permit. Cached votes, which `8fb16f8b` cured, were a wrong guess at this cause. | Yes |
+| The fault test `after_a_stall_old_values_go_by_their_paths_again…` | It failed in two runs of `make test`, and in none of 37 elsewhere. The second record shows a read answered in 2 ms with the shares of the one before: the same request had joined that one at the gateway, so no key node counted a path. Each of its ten reads now has its own permit. Cached votes, which `8fb16f8b` cured, were a wrong guess at this cause. | Yes, as strict on paths. Those reads no longer use the client from before the stall. |
 | The judge of `payroll-under-faults --move` | Its rule on abandoned runs was stricter than Y6. It compares names of periods, and would excuse ranges that overlap. | Yes |
 
 ## Changed with the product
