@@ -1015,6 +1015,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [Gateways in a flood](gateways-in-a-flood.md) | 2027-01-10 | |
 | [A benchmark that keeps up](a-benchmark-that-keeps-up.md) | 2027-01-10 | |
 | [`payday-local` on tables, in turn with `45467612`](payday-on-tables-in-turn.md) | 2027-01-10 | |
+| [`payday-local` with faster nodes, in turn with `45467612`](payday-with-faster-nodes-in-turn.md) | 2027-01-10 | |
 
 ## Checks and reviews
 
